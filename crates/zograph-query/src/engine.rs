@@ -13,6 +13,7 @@ use zograph_store::Runtime;
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
 use crate::catalog::Catalog;
+use crate::checkpoint::Checkpoint;
 use crate::error::{Reason, Result};
 use crate::execute::{ExecutionMode, JobRun, RowBatch, RowSink, State};
 use crate::function::procedure::{Procedure, list_builtin_procedures};
@@ -43,11 +44,17 @@ pub struct EngineOptions {
     pub procedures: Vec<Arc<Procedure>>,
     /// How reads run.
     pub execution_mode: ExecutionMode,
+    /// The size in memory at which a batch of a streamed result ends.
+    pub stream_batch_bytes: usize,
 }
 
 impl Default for EngineOptions {
     fn default() -> Self {
-        Self { procedures: list_builtin_procedures(), execution_mode: ExecutionMode::default() }
+        Self {
+            procedures: list_builtin_procedures(),
+            execution_mode: ExecutionMode::default(),
+            stream_batch_bytes: RowSink::BATCH_BYTES,
+        }
     }
 }
 
@@ -304,24 +311,29 @@ impl Engine {
         run.await.map_err(|error| error.into_error(&statement.text))
     }
 
-    /// Like [`Self::execute`] for a read, whose rows go to `sender` in batches. The limits on the
-    /// time and on the result apply to each batch.
+    /// Like [`Self::execute`] for a read, whose rows go to `sender` in batches. Those of
+    /// [`Limits::READ`] on the time and on the result apply to each batch. With `start`, the
+    /// earlier rows are not computed.
     pub async fn stream_rows(
         &self,
         statement: &Arc<Statement>,
         parameters: Parameters<'_>,
         graph: &mut Graph<'_>,
-        limits: Limits,
         seed: u64,
+        start: Option<Checkpoint>,
         sender: mpsc::Sender<RowBatch>,
     ) -> Result<(), Error> {
         let run = async {
             let plan = self.get_plan(statement, graph).await?;
             let columns =
                 plan.query.columns.iter().cloned().zip(plan.list_column_types()).collect();
-            let mut sink = RowSink { sender, columns };
+            let mut environment = Environment::start_now(graph, Limits::READ, seed);
+            if let Some(start) = &start {
+                start.get_source(&plan)?;
+                environment.start_time_ms = start.start_time_ms;
+            }
+            let mut sink = RowSink::new(&sender, columns, self.options.stream_batch_bytes, start);
             let row_sink = (statement.syntax.mode == Mode::Rows).then(|| sink.clone());
-            let environment = Environment::start_now(graph, limits, seed);
             let output =
                 self.run_query(statement, parameters, graph, environment, row_sink).await?;
             if statement.syntax.mode != Mode::Rows {

@@ -7,6 +7,7 @@
 mod alter;
 mod bind;
 mod catalog;
+mod checkpoint;
 mod columnar;
 mod engine;
 mod error;
@@ -22,6 +23,7 @@ mod types;
 mod value;
 
 pub use alter::MAX_INLINE_INDEX_ROWS;
+pub use checkpoint::Checkpoint;
 pub use engine::{Engine, EngineOptions, Environment, QueryOutput, Statement};
 pub use execute::{ExecutionMode, RowBatch};
 pub use function::procedure::{Procedure, ProcedureBody};

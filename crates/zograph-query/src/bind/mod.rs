@@ -105,7 +105,10 @@ pub(crate) fn bind_plan(
     for branch in query.branches.iter_mut().filter(|_| !is_write) {
         order_groups(&mut branch.operators, catalog);
     }
-    Ok(Plan { catalog: Arc::clone(catalog), query, allocator, parameters, row_counts, is_write })
+    let catalog = Arc::clone(catalog);
+    let mut plan = Plan { catalog, query, allocator, parameters, row_counts, is_write };
+    plan.mark_sources();
+    Ok(plan)
 }
 
 fn reject_unsupported<T>(span: Span, feature: &str) -> Result<T> {
@@ -183,7 +186,7 @@ impl Binder<'_> {
             };
             match columns.iter().map(find_slot).collect::<Option<Vec<_>>>() {
                 Some(slots) if slots.len() == outputs.len() => {
-                    branches.push(Branch { operators, outputs: slots })
+                    branches.push(Branch { operators, outputs: slots, source: None })
                 }
                 _ => {
                     let message = "the branches of a UNION must return the same column names";

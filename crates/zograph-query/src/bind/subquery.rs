@@ -93,7 +93,7 @@ impl Binder<'_> {
             }
             Ok(Query {
                 columns: Vec::new(),
-                branches: vec![Branch { operators, outputs: Vec::new() }],
+                branches: vec![Branch { operators, outputs: Vec::new(), source: None }],
                 is_distinct: false,
             })
         })
@@ -114,7 +114,7 @@ impl Binder<'_> {
             binder.add_operator(&mut operators, step, projection.span);
             Ok(Query {
                 columns: vec![String::new()],
-                branches: vec![Branch { operators, outputs: vec![slot] }],
+                branches: vec![Branch { operators, outputs: vec![slot], source: None }],
                 is_distinct: false,
             })
         })

@@ -32,31 +32,39 @@ const MAX_SORTED_BYTES: usize = 64 * MEBIBYTE;
 const SORTED_CHUNK_LENGTH: usize = 4_096;
 
 impl<'a> Execution<'a> {
-    /// Streams the rows of `entries`, which are those in the ascending `ranges` of `index`.
+    /// Streams the rows of `entries`, which are those in the ascending `ranges` of `index`. With
+    /// `start_key`, it omits the rows before the one with that primary key.
     pub(super) fn read_indexed_rows(
         self,
         table: &'a Arc<Table>,
         index: &'a IndexSchema,
         ranges: Vec<KeyRange>,
         mut entries: Items<'a, Arc<Entity>>,
+        mut start_key: Option<&'a Bytes>,
     ) -> Items<'a, Arc<Entity>> {
         try_fn_stream(move |output| async move {
             let mut last_key = Bytes::new();
             for _ in 0..STREAMED_ENTRY_COUNT {
                 let Some(entity) = entries.try_next().await? else { return Ok(()) };
                 last_key = entity.key.clone();
-                output.emit(entity).await;
+                start_key.take_if(|key| **key == last_key);
+                if start_key.is_none() {
+                    output.emit(entity).await;
+                }
             }
+            let keys = KeyRange { start: start_key.cloned().unwrap_or_default(), end: None };
             let mut reservation = self.state.memory.create_reservation();
             if let Some(chunks) = self.sort_keys(table, entries, &mut reservation).await? {
                 for key in chunks.into_iter().kmerge() {
                     self.state.scheduler.add_work_and_yield(2).await;
-                    output.emit(Entity::new(table, key, None)).await;
+                    if keys.contains(&key) {
+                        output.emit(Entity::new(table, key, None)).await;
+                    }
                 }
                 return Ok(());
             }
             drop(reservation);
-            let mut rows = self.scan_matching_rows(table, index, ranges, &last_key).await?;
+            let mut rows = self.scan_matching_rows(table, index, ranges, &last_key, keys).await?;
             while let Some(entity) = rows.try_next().await? {
                 output.emit(entity).await;
             }
@@ -99,13 +107,15 @@ impl<'a> Execution<'a> {
         Ok(Some(chunks))
     }
 
-    /// Scans `table` for the rows whose entries are in `ranges`, after that of the row `last_key`.
+    /// Scans `keys` of `table` for the rows whose entries are in `ranges`, after that of the row
+    /// `last_key`.
     async fn scan_matching_rows(
         self,
         table: &'a Arc<Table>,
         index: &'a IndexSchema,
         ranges: Vec<KeyRange>,
         last_key: &Bytes,
+        keys: KeyRange,
     ) -> Result<Items<'a, Arc<Entity>>> {
         let decode_row = move |key: &[u8], value: &[u8]| -> Result<_> {
             self.state.scheduler.add_bytes(value.len());
@@ -120,7 +130,7 @@ impl<'a> Execution<'a> {
             entry > last_entry && candidates.last().is_some_and(|range| range.contains(&entry))
         };
         let tree = table.get_primary_tree();
-        Ok(self.with_demand(usize::MAX).scan_tree(tree, KeyRange::all(), move |key, value| {
+        Ok(self.with_demand(usize::MAX).scan_tree(tree, keys, move |key, value| {
             let (entry, row) = decode_row(&key, &value)?;
             if !entry.is_some_and(&is_selected) {
                 return Ok(None);

@@ -57,7 +57,9 @@ impl<'a> Pass<'a> {
                 reservation.grow(memory.track_values(&row)?)?;
                 byte_count += row.iter().map(measure_loaded_bytes).sum::<usize>();
                 rows.push(row);
-                if rows.len() == CHUNK_ROW_COUNT || RowSink::is_batch_due(byte_count, start) {
+                if rows.len() == CHUNK_ROW_COUNT
+                    || RowSink::is_batch_due(byte_count, RowSink::BATCH_BYTES, start)
+                {
                     break;
                 }
             }

@@ -7,6 +7,7 @@ use crate::error::{Result, WithSpan};
 use crate::function::IntegerRange;
 use crate::function::procedure::Procedure;
 use crate::memory::Reservation;
+use crate::plan::source::find_source_branch;
 use crate::plan::{Expression, Operator, Slot, Step};
 use crate::value::Value;
 
@@ -58,10 +59,10 @@ impl<'a> Execution<'a> {
     /// Returns the rows that `step` skips, and the rows that it takes from its input at most.
     pub(super) fn get_slice_bounds(self, step: &Step) -> Option<(usize, usize)> {
         let Step::Slice { skip, limit } = step else { return None };
-        let skip = skip.map_or(0, |position| self.row_counts[position]);
+        let skip = skip.map_or(0, |position| self.get_row_count(position));
         Some((
             skip,
-            limit.map_or(usize::MAX, |position| self.row_counts[position].saturating_add(skip)),
+            limit.map_or(usize::MAX, |position| self.get_row_count(position).saturating_add(skip)),
         ))
     }
 
@@ -180,6 +181,13 @@ impl<'a> Execution<'a> {
         alternatives: &'a [Vec<Operator>; 2],
         row: Row,
     ) -> Result<Rows<'a>> {
+        let source_branch = match &alternatives[0][0].step {
+            Step::Scan { accesses, .. } => find_source_branch(accesses),
+            _ => None,
+        };
+        if let Some(choice) = self.find_earlier_choice(source_branch) {
+            return Ok(self.build_pipeline(&alternatives[choice], stream_items([row]), None));
+        }
         let [mut first, mut second] = alternatives.each_ref().map(|operators| RowSample {
             rows: Vec::new(),
             remainder: self
@@ -197,13 +205,11 @@ impl<'a> Execution<'a> {
                 break;
             }
         }
-        let (operators, sample) = if second.rows.len() < first.rows.len() {
-            (&alternatives[1], second)
-        } else {
-            (&alternatives[0], first)
-        };
+        let (choice, sample) =
+            if second.rows.len() < first.rows.len() { (1, second) } else { (0, first) };
+        self.record_choice(source_branch, choice);
         let rows = stream_items(sample.rows).chain(sample.remainder).boxed();
-        Ok(self.build_pipeline(&operators[1..], rows, None))
+        Ok(self.build_pipeline(&alternatives[choice][1..], rows, None))
     }
 
     async fn open_unwind(self, slot: Slot, list: &'a Expression, mut row: Row) -> Result<Rows<'a>> {
@@ -213,21 +219,28 @@ impl<'a> Execution<'a> {
         {
             arguments.push(self.evaluate(operand, &mut row).await?);
         }
+        let (index_slot, first_index) = self.find_unwind_start(slot).unzip();
+        let first_index = first_index.unwrap_or(0);
         let elements: Box<dyn Iterator<Item = Value> + Send> = match arguments.as_slice() {
             all if all.iter().any(Value::is_null) => Box::new(std::iter::empty()),
             [Value::List(list)] => {
                 let list = list.clone();
-                Box::new((0..list.len()).map(move |position| list[position].clone()))
+                Box::new((first_index..list.len()).map(move |position| list[position].clone()))
             }
-            [single] => Box::new(std::iter::once(single.clone())),
-            bounds => Box::new(IntegerRange::new(bounds).with_span(list.span)?),
+            [single] => Box::new(std::iter::once(single.clone()).skip(first_index)),
+            bounds => {
+                Box::new(IntegerRange::new(bounds).with_span(list.span)?.skip_values(first_index))
+            }
         };
-        let bind = move |element| {
+        let bind = move |(offset, element): (usize, Value)| {
             let mut output = row.clone();
             output[slot] = element;
+            if let Some(index_slot) = index_slot {
+                output[index_slot] = Value::Integer(first_index.wrapping_add(offset) as i64);
+            }
             self.state.scheduler.add_work_and_yield(1 + output.len() / 32).map(|()| Ok(output))
         };
-        Ok(stream::iter(elements).then(bind).boxed())
+        Ok(stream::iter(elements.enumerate()).then(bind).boxed())
     }
 
     async fn call_procedure(

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use zograph_graph::{ColumnType, ScalarType, Value as Stored, encode_key_value, get_prefix_end};
 use zograph_table::KeyRange;
 
+use super::sink::position::ScanStart;
 use super::{Execution, Row};
 use crate::catalog::Table;
 use crate::error::{Result, WithSpan};
@@ -173,6 +174,14 @@ impl<'a> Execution<'a> {
                 intersect_ranges(range, &encoder.create_range(prefix, *operator, bound.as_ref()?)?)
             })
         };
-        Ok(prefixes.iter().filter_map(restrict).collect())
+        let ranges = prefixes.iter().filter_map(restrict);
+        Ok(match (self.get_scan_start(access), access.order) {
+            (ScanStart::End, _) => Vec::new(),
+            (ScanStart::Key(key), KeyOrder::Table(_)) => {
+                let remainder = KeyRange { start: key.clone(), end: None };
+                ranges.filter_map(|range| intersect_ranges(range, &remainder)).collect()
+            }
+            _ => ranges.collect(),
+        })
     }
 }

@@ -10,6 +10,7 @@ use serde_json::json;
 use tokio::time::Instant;
 
 use super::aggregate::copy_slots;
+use super::sink::position::CheckpointTracker;
 use super::{Execution, RowSink, Rows, State};
 use crate::error::{QueryError, Reason, Result};
 use crate::memory::{Memory, Reservation};
@@ -25,6 +26,10 @@ pub(super) struct ResultBuilder {
     seen: Option<(IndexSet<GroupKey>, Reservation)>,
     /// The time at which the previous batch of a streamed result was sent.
     batch_start: Instant,
+    /// The rows that this run has streamed before `rows`.
+    sent_row_count: u64,
+    /// The branches that have been added.
+    branch_count: usize,
     byte_count: usize,
     limit_bytes: usize,
     reservation: Reservation,
@@ -47,25 +52,37 @@ impl ResultBuilder {
             rows: Vec::new(),
             seen,
             batch_start: Instant::now(),
+            sent_row_count: 0,
+            branch_count: 0,
             byte_count: 0,
             limit_bytes,
             reservation: memory.create_reservation(),
         }
     }
 
+    /// Adds the rows of the next branch of the query.
     pub(super) async fn add_rows<'a>(
         &mut self,
         execution: Execution<'a>,
         input: Rows<'a>,
         outputs: &'a [Slot],
     ) -> Result<()> {
+        let (branch_index, start) = (self.branch_count, execution.get_start());
+        self.branch_count += 1;
+        if start.is_some_and(|start| branch_index < start.branch_index) {
+            return Ok(());
+        }
         if outputs.is_empty() {
             return input.try_for_each(|_| std::future::ready(Ok(()))).await;
         }
         let mut rows = execution.map_items(input, move |row| async move {
-            execution.load_entities(copy_slots(&row, outputs).0).await.map(Some)
+            let source_row = execution.find_source_row(branch_index, &row);
+            Ok(Some((execution.load_entities(copy_slots(&row, outputs).0).await?, source_row)))
         });
-        while let Some((values, byte_count)) = rows.try_next().await? {
+        let row_count = self.sent_row_count + self.rows.len() as u64;
+        let row_count = row_count.wrapping_add(start.map_or(0, |start| start.row_count));
+        let mut tracker = CheckpointTracker::new(execution, branch_index, row_count);
+        while let Some(((values, byte_count), source_row)) = rows.try_next().await? {
             if let Some((seen, reservation)) = &mut self.seen
                 && !execution.insert_key(seen, GroupKey(values.clone()), reservation)?
             {
@@ -77,12 +94,15 @@ impl ResultBuilder {
             }
             self.reservation.grow(execution.state.memory.track_values(&values)?)?;
             self.rows.push(values);
+            tracker.add_row(source_row)?;
             let State { sink, memory, scheduler, .. } = execution.state;
             if let Some(sink) = sink
-                && RowSink::is_batch_due(self.byte_count, self.batch_start)
+                && RowSink::is_batch_due(self.byte_count, sink.batch_bytes, self.batch_start)
             {
                 let reservation = replace(&mut self.reservation, memory.create_reservation());
-                sink.send_partial(take(&mut self.rows), reservation, scheduler).await?;
+                self.sent_row_count += self.rows.len() as u64;
+                let (rows, checkpoint) = (take(&mut self.rows), tracker.take_checkpoint());
+                sink.send_partial(rows, checkpoint, reservation, scheduler).await?;
                 (self.byte_count, self.batch_start) = (0, Instant::now());
             }
         }

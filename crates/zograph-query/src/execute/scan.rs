@@ -9,6 +9,7 @@ use zograph_commit::ScanPage;
 use zograph_graph::Direction;
 use zograph_table::{KeyRange, TreeId};
 
+use super::sink::position::ScanStart;
 use super::{Execution, Items, Row, Rows, stream_items};
 use crate::error::Result;
 use crate::limits::MEBIBYTE;
@@ -143,18 +144,25 @@ impl<'a> Execution<'a> {
         checks_existence: bool,
     ) -> Result<Items<'a, Arc<Entity>>> {
         let table = &self.plan.catalog.tables[access.table];
+        let start_key = match self.get_scan_start(access) {
+            ScanStart::FirstRow => None,
+            ScanStart::Key(key) => Some(key),
+            ScanStart::End => return Ok(stream_items([])),
+        };
         if !access.is_lookup(table) {
             let ranges = self.list_ranges(access, Bytes::new(), &mut row).await?;
             let scans = ranges.iter().map(|range| (access, range.clone())).collect();
             let entities = self.scan_ranges(scans, decodes_rows);
             return Ok(match access.order {
                 KeyOrder::Index(position) if decodes_rows => {
-                    self.read_indexed_rows(table, &table.indexes[position], ranges, entities)
+                    let index = &table.indexes[position];
+                    self.read_indexed_rows(table, index, ranges, entities, start_key)
                 }
                 _ => entities,
             });
         }
         let mut keys = self.list_prefixes(access, Bytes::new(), &mut row).await?;
+        keys.retain(|key| Some(key) >= start_key);
         let find = move |key| {
             self.find_entity(Entity::new(table, key, None), decodes_rows, checks_existence)
         };

@@ -111,6 +111,12 @@ impl IntegerRange {
         let remaining_count = if distance < 0 { 0 } else { distance / i128::from(step).abs() + 1 };
         Ok(Self { next: start, step, remaining_count })
     }
+
+    /// Omits the first `count` values, in constant time.
+    pub(crate) fn skip_values(self, count: usize) -> Self {
+        let next = self.next.wrapping_add(self.step.wrapping_mul(count as i64));
+        Self { next, remaining_count: self.remaining_count - count as i128, ..self }
+    }
 }
 
 impl Iterator for IntegerRange {

@@ -57,6 +57,8 @@ pub(crate) struct KeyAccess {
     pub(crate) range: Vec<(ColumnType, KeyCondition)>,
     /// The key columns after the equalities, by which the rows are sorted.
     pub(super) sorted_by: Vec<(Slot, String)>,
+    /// The index of the branch whose [source](super::source::Source) the access belongs to.
+    pub(crate) source_branch: Option<usize>,
 }
 
 /// A key column, as a property of a pattern's variable.
@@ -167,7 +169,14 @@ impl<'a> Conditions<'a> {
         };
         let sorted_by =
             sorted_columns.iter().map(|&(slot, name, _)| (slot, name.to_owned())).collect();
-        KeyAccess { table: table.position, order, equalities, range, sorted_by }
+        KeyAccess {
+            table: table.position,
+            order,
+            equalities,
+            range,
+            sorted_by,
+            source_branch: None,
+        }
     }
 
     /// Returns the cheapest access to the rows of `table` for the variable `slot`, and its cost.
@@ -203,7 +212,14 @@ impl KeyAccess {
     /// Returns the access to all rows of `table`.
     pub(super) fn from_table(table: usize) -> Self {
         let order = KeyOrder::Table(Direction::Outgoing);
-        Self { table, order, equalities: Vec::new(), range: Vec::new(), sorted_by: Vec::new() }
+        Self {
+            table,
+            order,
+            equalities: Vec::new(),
+            range: Vec::new(),
+            sorted_by: Vec::new(),
+            source_branch: None,
+        }
     }
 
     pub(crate) fn is_full_scan(&self) -> bool {

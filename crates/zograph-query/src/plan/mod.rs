@@ -15,6 +15,7 @@ pub(crate) mod job;
 pub(crate) mod order;
 mod pattern;
 mod planner;
+pub(crate) mod source;
 
 use std::sync::Arc;
 
@@ -102,6 +103,8 @@ pub(crate) struct Branch {
     pub(crate) operators: Vec<Operator>,
     /// The slot of each column.
     pub(crate) outputs: Vec<Slot>,
+    /// Present if a stream can start within the branch. A subquery has none.
+    pub(crate) source: Option<source::Source>,
 }
 
 pub(crate) struct Operator {

@@ -1,10 +1,12 @@
 //! A graph in memory that statements run on one at a time. Each read runs one row at a time and in
 //! batches, and must return the same rows in the same order.
 
-use serde_json::{Value as Json, json};
+use serde_json::{Map, Value as Json, json};
 use zograph_commit::{Error, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
-use zograph_query::{Engine, EngineOptions, ExecutionMode, Limits, split_statements};
+use zograph_query::{
+    Checkpoint, Engine, EngineOptions, ExecutionMode, Limits, Value, split_statements,
+};
 use zograph_store::{Runtime, Store};
 use zograph_table::{FileNamer, OwnerId, TableOptions, TableStore};
 
@@ -85,6 +87,30 @@ impl Session {
         graph.finish().await?;
         let rows = output.rows.iter().map(|row| row.iter().map(|value| value.to_json()).collect());
         Ok((rows.collect(), statement.is_write().then_some(transaction)))
+    }
+
+    /// Streams the rows of `text` from `start` on `engine`, and returns them with their checkpoints.
+    pub(crate) async fn stream_rows(
+        &self,
+        engine: &Engine,
+        text: &str,
+        start: Option<Checkpoint>,
+    ) -> Result<(Vec<String>, Vec<Checkpoint>)> {
+        let statement = engine.prepare(text, &self.runtime).await?;
+        let mut transaction = Transaction::read_only(self.snapshot.clone());
+        let mut graph = Graph::open(&mut transaction).await?;
+        let (parameters, (sender, mut receiver)) = (Map::new(), tokio::sync::mpsc::channel(1));
+        let run =
+            engine.stream_rows(&statement, (&parameters).into(), &mut graph, 0, start, sender);
+        let (mut rows, mut checkpoints) = (Vec::new(), Vec::new());
+        let receive = async {
+            while let Some(batch) = receiver.recv().await {
+                let format_row = |row: &Vec<Value>| Json::from_iter(row.iter().map(Value::to_json));
+                rows.extend(batch.rows.iter().map(|row| format_row(row).to_string()));
+                checkpoints.extend(batch.checkpoint);
+            }
+        };
+        tokio::join!(run, receive).0.map(|()| (rows, checkpoints))
     }
 
     pub(crate) async fn run_in_batches(&self, text: &str) -> Result<Vec<Vec<Json>>> {

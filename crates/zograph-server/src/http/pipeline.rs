@@ -5,16 +5,18 @@ use std::net::IpAddr;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use tower::ServiceExt;
 use zograph::run_with_memory_budget;
+use zograph::stream::ErrorEncoder;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::{Phase, RequestTimer};
 
@@ -27,6 +29,9 @@ use super::slow_log::convert_to_ms;
 use super::timeout::{is_timeout_error, mark_timeout_error, parse_timeout};
 use crate::access::{Credential, build_missing_token_error};
 use crate::service::{AnonymousAccess, State};
+
+/// The time for which a failed stream stays open, so that the chunk with its error is sent.
+const ERROR_FLUSH_DELAY: Duration = Duration::from_millis(50);
 
 /// Runs `request` from `remote_address` through `router`, within the request timeout.
 pub(crate) async fn run_request(
@@ -62,7 +67,8 @@ pub(crate) async fn run_request(
         if !caller.may_have_effect() {
             caller.check_credential().await?;
         }
-        Ok(response.map(|body| check_streamed_chunks(caller, body)))
+        let error_encoder = response.extensions().get().cloned();
+        Ok(response.map(|body| check_streamed_chunks(caller, body, error_encoder)))
     };
     let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);
     let result = {
@@ -150,15 +156,30 @@ fn get_loggable_message(error: &Error) -> Option<&str> {
     (error.code.is_fault() && error.code != ErrorCode::Internal).then_some(&error.message)
 }
 
-/// Aborts a streamed `body` at the first chunk for which `caller` has lost its rights.
-fn check_streamed_chunks(caller: &Caller, body: Body) -> Body {
+/// Aborts a streamed `body` at the first chunk for which `caller` has lost its rights. Unless that
+/// is its header, the chunk from `error_encoder` takes its place.
+fn check_streamed_chunks(caller: &Caller, body: Body, error_encoder: Option<ErrorEncoder>) -> Body {
     if body.size_hint().exact().is_some() {
         return body;
     }
     let caller = caller.clone();
-    Body::from_stream(body.into_data_stream().and_then(move |chunk| {
-        let caller = caller.clone();
-        async move { caller.check_credential().await.map(|()| chunk).map_err(axum::Error::new) }
+    let check_chunk = move |(index, chunk): (usize, Result<_, axum::Error>)| {
+        let (caller, encoder) = (caller.clone(), error_encoder.clone().filter(|_| index > 0));
+        async move {
+            if chunk.is_ok()
+                && let Err(error) = caller.check_credential().await
+            {
+                let description = encoder.map(|encode| Ok(encode(&error)));
+                return description.into_iter().chain([Err(axum::Error::new(error))]).collect();
+            }
+            vec![chunk]
+        }
+    };
+    let chunks = body.into_data_stream().enumerate().then(check_chunk).flat_map(stream::iter);
+    Body::from_stream(chunks.or_else(|error| async move {
+        tracing::debug!("a streamed result failed");
+        tokio::time::sleep(ERROR_FLUSH_DELAY).await;
+        Err(error)
     }))
 }
 

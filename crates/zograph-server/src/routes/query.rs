@@ -1,18 +1,13 @@
 //! Queries.
 
-use std::time::Duration;
-
+use axum::Extension;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use futures::TryStreamExt;
 use zograph::query::{QueryRequest, QueryResponse, is_write_statement};
 use zograph::stream::{EncodedStream, QueryStreamRequest, StreamFormat, TableStreamRequest};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
-
-/// The time for which a failed stream stays open, so that the chunk with its error is sent.
-const ERROR_FLUSH_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
@@ -41,12 +36,9 @@ async fn run_query(
 
 /// A failure aborts the body, so that no HTTP client takes the response for complete.
 fn build_stream_response(format: StreamFormat, chunks: EncodedStream) -> Response {
-    let chunks = chunks.or_else(|error| async move {
-        tracing::debug!(code = ?error.code, "a streamed result failed");
-        tokio::time::sleep(ERROR_FLUSH_DELAY).await;
-        Err(error)
-    });
-    ([(header::CONTENT_TYPE, format.get_content_type())], Body::from_stream(chunks)).into_response()
+    let error_encoder = chunks.get_error_encoder().map(Extension);
+    let headers = [(header::CONTENT_TYPE, format.get_content_type())];
+    (headers, error_encoder, Body::from_stream(chunks)).into_response()
 }
 
 /// Stream the result of a statement that only reads, of any size, from one snapshot.

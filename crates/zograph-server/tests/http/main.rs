@@ -18,6 +18,7 @@ mod outage;
 mod outage_deadlines;
 mod revocation;
 mod start_up;
+mod stream_errors;
 mod support;
 mod timeouts;
 mod token_storage;

@@ -232,6 +232,7 @@ impl LoadWrite {
                 }
             }
             attempt_count += 1;
+            plan.is_last_attempt = attempt_count == MAX_PUBLISH_ATTEMPT_COUNT;
             let (options, payload) = self.encode_write(&LoadPayload::Plan(plan.clone()), digest)?;
             match job.publish_write(&options, payload).await.map_err(Error::from) {
                 Err(error)

@@ -85,6 +85,8 @@ impl TablePlan {
 pub(super) struct LoadPlan {
     /// Applied to this version, the runs keep every constraint and index exact.
     pub(super) checked_version: u64,
+    /// The loading process will not catch up again if the committer asks for that.
+    pub(super) is_last_attempt: bool,
     pub(super) create_missing_endpoints: bool,
     /// Becomes `LoadResult::upload_digest`.
     pub(super) upload_digest: Option<String>,

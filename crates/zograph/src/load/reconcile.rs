@@ -434,7 +434,14 @@ impl<'a> Reconciler<'a> {
                 let entries = checked.probe_entries(&keys).await?;
                 entries.into_iter().map(|entry| entry.flatten().is_some()).collect()
             }
-            // Only the counts depend on this, and only an equal row is taken for a missing one.
+            // An earlier check may have found such a node with its initial value, and counted that.
+            None if nodes.iter().any(|node| node.planned == node.initial)
+                && self.plan.checked_version > self.plan.base_version
+                && !self.plan.is_last_attempt =>
+            {
+                return Err(request_catch_up());
+            }
+            // Only the counts depend on this, so it does not fail the load.
             None => nodes.iter().map(|node| node.planned != node.initial).collect(),
         };
         for (CreatedNode { key, initial, planned, current }, existed) in

@@ -12,6 +12,10 @@ mod json_lines;
 mod rows;
 mod table;
 
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -26,7 +30,29 @@ pub use zograph_formats::{ARROW_MESSAGE_MARKER, ArrowMessage, find_arrow_message
 
 /// The chunks of an encoded result. After a failure, one chunk describes the error to a reader of
 /// the format, and then the stream returns that error.
-pub type EncodedStream = BoxStream<'static, Result<Bytes>>;
+pub struct EncodedStream {
+    chunks: BoxStream<'static, Result<Bytes>>,
+    /// Absent if the result is one chunk.
+    error_encoder: Option<ErrorEncoder>,
+}
+
+/// Returns the chunk that describes an error. It can replace any chunk of its stream but the first.
+pub type ErrorEncoder = Arc<dyn Fn(&Error) -> Bytes + Send + Sync>;
+
+impl EncodedStream {
+    /// Returns the encoder with which a caller ends the stream for a failure of its own.
+    pub fn get_error_encoder(&self) -> Option<ErrorEncoder> {
+        self.error_encoder.clone()
+    }
+}
+
+impl Stream for EncodedStream {
+    type Item = Result<Bytes>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.chunks.poll_next_unpin(context)
+    }
+}
 
 /// Encoding a batch takes up to this many times the memory of its rows. Any column of a query can
 /// be JSON, with six bytes for a control character, in a buffer that doubles.
@@ -68,8 +94,10 @@ async fn assemble_stream(
     memory: MemoryBudget,
     header: Bytes,
     batches: impl Stream<Item = Result<Bytes>> + Send + 'static,
-    encode_end: impl Fn(Option<&Error>) -> Bytes + Send + 'static,
+    encode_end: impl Fn(Option<&Error>) -> Bytes + Clone + Send + Sync + 'static,
 ) -> Result<EncodedStream> {
+    let encode_error = encode_end.clone();
+    let error_encoder: ErrorEncoder = Arc::new(move |error| encode_error(Some(error)));
     let reserve_chunk = move |chunk: Result<Bytes>| {
         let (capacity, chunk) = match chunk?.try_into_mut() {
             Ok(buffer) => (buffer.capacity(), buffer.freeze()),
@@ -90,7 +118,8 @@ async fn assemble_stream(
             Err(error) => (vec![Ok(encode_end(Some(&error))), Err(error)], None),
         })
     });
-    Ok(stream::iter(first_chunks.map(Ok)).chain(remainder.flat_map(stream::iter)).boxed())
+    let chunks = stream::iter(first_chunks.map(Ok)).chain(remainder.flat_map(stream::iter)).boxed();
+    Ok(EncodedStream { chunks, error_encoder: Some(error_encoder) })
 }
 
 async fn encode_rows(rows: QueryStream, request: &QueryStreamRequest) -> Result<EncodedStream> {
@@ -110,7 +139,10 @@ impl Database {
         mut request: QueryStreamRequest,
     ) -> Result<EncodedStream> {
         match self.forward_request(&request).await.transpose()? {
-            Some(answer) if !answer.is_empty() => Ok(stream::iter([Ok(answer)]).boxed()),
+            Some(answer) if !answer.is_empty() => Ok(EncodedStream {
+                chunks: stream::iter([Ok(answer)]).boxed(),
+                error_encoder: None,
+            }),
             _ => encode_rows(self.start_query_stream(&mut request).await?, &request).await,
         }
     }

@@ -1,7 +1,8 @@
 //! Runs a query while its rows are consumed.
 //!
 //! A running query is never stored. To continue one, any process runs it again on the same version
-//! and skips the rows that were delivered. Their digest proves that they are the same rows.
+//! from the last checkpoint among the delivered rows, or else from its start, and skips those after
+//! it. Their digest proves that they are the same rows.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,14 +18,17 @@ use xxhash_rust::xxh3::Xxh3;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
 use zograph_query::{
-    Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value, measure_rows,
+    Checkpoint, Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value,
+    measure_rows,
 };
 use zograph_store::Task;
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use super::{MIN_RESERVED_BATCH_BYTES, QUERY_EXPANSION, QueryStreamRequest, reserve_encoding};
 use crate::Database;
-use crate::cursor::{CursorScope, decode_cursor, encode_cursor};
+use crate::cursor::{
+    CursorCommits, CursorScope, decode_cursor, decode_cursor_with_commits, encode_cursor,
+};
 use crate::query::{
     ENGINE, MAX_INLINE_RESULT_ROWS, check_parameter_bytes, check_parameter_types, measure_json,
 };
@@ -38,6 +42,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Prefix {
     row_count: u64,
+    /// Covers the rows from the checkpoint on, if there is one.
     digest: u64,
 }
 
@@ -47,6 +52,8 @@ struct Run {
     batches: mpsc::Receiver<RowBatch>,
     task: Shared<Task<Result<()>>>,
     row_count: u64,
+    /// The position from which `hasher` has the rows, unless that is the first row.
+    checkpoint: Option<Checkpoint>,
     hasher: Box<Xxh3>,
 }
 
@@ -57,7 +64,21 @@ impl Run {
 
     fn count_rows(&mut self, rows: &[Vec<Value>]) {
         rows.iter().flatten().for_each(|value| hash_value(value, &mut *self.hasher));
-        self.row_count += rows.len() as u64;
+        self.row_count = self.row_count.saturating_add(rows.len() as u64);
+    }
+
+    /// Counts the rows of `batch`, and advances to its checkpoint unless that row was skipped.
+    fn deliver_batch(&mut self, batch: &mut RowBatch) {
+        let mut rows = &batch.rows[..];
+        if let Some(checkpoint) = batch.checkpoint.take()
+            && let Some(index) = checkpoint.row_count.checked_sub(self.row_count)
+            && let Some(remainder) = rows.get(index as usize..)
+        {
+            (rows, self.row_count) = (remainder, checkpoint.row_count);
+            self.checkpoint = Some(checkpoint);
+            self.hasher.reset();
+        }
+        self.count_rows(rows);
     }
 
     async fn receive_batch(&mut self) -> Result<RowBatch> {
@@ -73,7 +94,8 @@ impl Run {
         let (deadline, mut batch) =
             (Instant::now() + KEEP_ALIVE_INTERVAL, self.receive_batch().await?);
         loop {
-            let skipped_count = (prefix.row_count - self.row_count).min(batch.rows.len() as u64);
+            let skipped_count =
+                prefix.row_count.saturating_sub(self.row_count).min(batch.rows.len() as u64);
             self.count_rows(&batch.rows[..skipped_count as usize]);
             batch.rows.drain(..skipped_count as usize);
             if batch.rows.is_empty() && !batch.is_last {
@@ -124,6 +146,7 @@ impl HeldParameters {
     }
 }
 
+#[derive(Clone)]
 struct Source {
     branch: Branch,
     statement: Arc<Statement>,
@@ -131,23 +154,30 @@ struct Source {
 }
 
 impl Source {
-    fn start_run(&self, snapshot: Snapshot) -> Run {
+    fn start_run(&self, snapshot: Snapshot, checkpoint: Option<Checkpoint>) -> Run {
         let (version, runtime) = (snapshot.version(), snapshot.tables().store().runtime().clone());
         let (statement, held) = (Arc::clone(&self.statement), Arc::clone(&self.parameters));
         let ((sender, batches), seed) = (mpsc::channel(1), runtime.generate_u64());
+        let (row_count, start) =
+            (checkpoint.as_ref().map_or(0, |it| it.row_count), checkpoint.clone());
         let task = runtime.spawn(async move {
             let mut transaction = Transaction::read_only(snapshot);
             let mut graph = Graph::open(&mut transaction).await?;
             let parameters = Parameters { values: &held.values, types: Some(&held.types) };
-            ENGINE.stream_rows(&statement, parameters, &mut graph, Limits::READ, seed, sender).await
+            ENGINE.stream_rows(&statement, parameters, &mut graph, seed, start, sender).await
         });
-        Run { version, batches, task: task.shared(), row_count: 0, hasher: Box::default() }
+        Run { version, batches, task: task.shared(), row_count, checkpoint, hasher: Box::default() }
     }
 
-    /// Starts a run on `version`, and returns it with its first rows after `prefix`.
-    async fn open_run(&self, version: Option<u64>, prefix: Prefix) -> Result<(Run, RowBatch)> {
+    /// Starts a run on `version` at `checkpoint`, and returns it with its first rows after `prefix`.
+    async fn open_run(
+        &self,
+        version: Option<u64>,
+        prefix: Prefix,
+        checkpoint: Option<&Checkpoint>,
+    ) -> Result<(Run, RowBatch)> {
         let open = |snapshot| async move {
-            let mut run = self.start_run(snapshot);
+            let mut run = self.start_run(snapshot, checkpoint.cloned());
             run.skip_prefix(prefix).await.map(|batch| (run, batch))
         };
         self.branch.read(version, open).await
@@ -163,7 +193,12 @@ pub struct QueryStream {
     run: Run,
     /// A batch of `run` that is not yet delivered.
     pending: Option<RowBatch>,
+    /// Replaces `run` and `pending`. It outlives a cancelled read, so that the next need not start it.
+    restart: Option<Task<Result<(Run, RowBatch)>>>,
     delivered: Prefix,
+    checkpoint: Option<Checkpoint>,
+    /// Identifies the version for a run from a checkpoint, whose digest lacks the earlier rows.
+    commits: Arc<CursorCommits>,
     /// The outcome, once the last batch is delivered or an error has ended the stream.
     ending: Option<Result<()>>,
 }
@@ -181,11 +216,15 @@ impl QueryStream {
 
     /// Returns the cursor with which any process continues after the rows returned so far.
     pub fn get_cursor(&self) -> String {
-        encode_cursor(&self.scope, &(self.run.version, self.delivered))
+        let (version, delivered) = (self.run.version, self.delivered);
+        match &self.checkpoint {
+            Some(it) => encode_cursor(&self.scope, &((version, delivered, it), &*self.commits)),
+            None => encode_cursor(&self.scope, &(version, delivered)),
+        }
     }
 
     /// Returns the next rows, or `None` once the result is complete. After an error, every later
-    /// call returns that error.
+    /// call returns that error. A call that is cancelled loses neither rows nor progress.
     pub async fn read_rows(&mut self) -> Result<Option<Vec<Vec<Json>>>> {
         let convert_row = |row: &Vec<Value>| row.iter().map(Value::to_json).collect();
         loop {
@@ -205,10 +244,11 @@ impl QueryStream {
             return ending.clone().map(|()| None);
         }
         let batch = self.receive_batch().await;
-        let batch = batch.inspect_err(|error| self.ending = Some(Err(error.clone())))?;
+        let mut batch = batch.inspect_err(|error| self.ending = Some(Err(error.clone())))?;
         if !batch.rows.is_empty() {
-            self.run.count_rows(&batch.rows);
+            self.run.deliver_batch(&mut batch);
             self.delivered = self.run.get_prefix();
+            self.checkpoint.clone_from(&self.run.checkpoint);
         }
         self.ending = batch.is_last.then_some(Ok(()));
         Ok(Some(batch).filter(|batch| !(batch.is_last && batch.rows.is_empty())))
@@ -216,13 +256,14 @@ impl QueryStream {
 
     async fn receive_batch(&mut self) -> Result<RowBatch> {
         loop {
+            self.finish_restart().await?;
             if let Some(batch) = self.pending.take() {
                 return Ok(batch);
             }
             match self.run.skip_prefix(self.delivered).await {
                 // The collector has deleted a file of the snapshot, or the run has stopped waiting.
                 Err(Error { code: ErrorCode::Damaged | ErrorCode::Unavailable, .. }) => {
-                    self.restart_run(self.delivered).await?
+                    self.start_restart(self.delivered, self.checkpoint.clone())
                 }
                 result => return result,
             }
@@ -271,21 +312,53 @@ impl QueryStream {
             return Ok(types);
         }
         if !is_from_start {
-            self.restart_run(Prefix::default()).await?;
+            self.start_restart(Prefix::default(), None);
+            self.finish_restart().await?;
         }
         let mut is_last = self.pending.take().is_some_and(|batch| include_batch(&batch));
         while !is_last {
             is_last = include_batch(&self.run.receive_batch().await?);
         }
-        self.restart_run(self.delivered).await.map(|()| types)
+        self.start_restart(self.delivered, self.checkpoint.clone());
+        self.finish_restart().await.map(|()| types)
     }
 
-    async fn restart_run(&mut self, prefix: Prefix) -> Result<()> {
+    fn start_restart(&mut self, prefix: Prefix, checkpoint: Option<Checkpoint>) {
         self.run.batches.close();
-        let (run, batch) = self.source.open_run(Some(self.run.version), prefix).await?;
-        (self.run, self.pending) = (run, Some(batch));
+        let (source, version) = (self.source.clone(), self.run.version);
+        let commits = Arc::clone(&self.commits);
+        self.restart = Some(self.database.store().runtime().spawn(async move {
+            let opened = source.open_run(Some(version), prefix, checkpoint.as_ref()).await?;
+            if checkpoint.is_some() {
+                commits.check(&[(&source.branch, version)]).await?;
+            }
+            Ok(opened)
+        }));
+    }
+
+    async fn finish_restart(&mut self) -> Result<()> {
+        let Some(task) = &mut self.restart else { return Ok(()) };
+        let outcome = task.await;
+        self.restart = None;
+        (self.run, self.pending) = outcome.map(|(run, batch)| (run, Some(batch)))?;
         Ok(())
     }
+}
+
+/// The version, the delivered rows and the checkpoint of a cursor, and the ID of that commit.
+type Position = (u64, Prefix, Option<Checkpoint>, CursorCommits);
+
+fn decode_position(
+    scope: &CursorScope<impl Serialize>,
+    cursor: Option<&str>,
+) -> Result<Option<Position>> {
+    if let Ok(Some(((version, prefix, checkpoint), commits))) =
+        decode_cursor_with_commits(scope, cursor)
+    {
+        return Ok(Some((version, prefix, Some(checkpoint), commits)));
+    }
+    let position = decode_cursor(scope, cursor)?;
+    Ok(position.map(|(version, prefix)| (version, prefix, None, CursorCommits::default())))
 }
 
 impl Database {
@@ -325,18 +398,40 @@ impl Database {
         let text = serde_json::to_vec(&(query, parameters, parameter_types)).unwrap_or_default();
         let identity = ("query", branch.clone(), xxhash_rust::xxh3::xxh3_64(&text));
         let scope = self.create_cursor_scope(identity).await?;
-        let position: Option<(u64, Prefix)> = decode_cursor(&scope, request.cursor.as_deref())?;
+        let position = decode_position(&scope, request.cursor.as_deref())?;
         let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let version = match position {
-            Some((version, _)) => Some(version),
+            Some((version, ..)) => Some(version),
             None => self.select_version(branch, request.version, tag, time, None).await?,
         };
-        let delivered = position.map(|(_, prefix)| prefix).unwrap_or_default();
+        let (_, delivered, checkpoint, mut commits) = position.unwrap_or_default();
         let (branch, memory) = (self.get_branch(branch)?, self.node().tables().memory());
         let parameters = HeldParameters::take_from(request, &statement, memory)?.into();
         let source = Source { branch, statement, parameters };
-        let (run, batch) = source.open_run(version, delivered).await?;
+        let opened = source.open_run(version, delivered, checkpoint.as_ref()).await;
+        // In a restored database, the run may have failed only because its rows are others.
+        if let Some(version) = version.filter(|_| checkpoint.is_some())
+            && opened.as_ref().err().is_none_or(|error| error.code == ErrorCode::Conflict)
+        {
+            commits.check(&[(&source.branch, version)]).await?;
+        }
+        let (run, batch) = opened?;
+        if checkpoint.is_none() && !batch.is_last {
+            commits = CursorCommits::read(&[(&source.branch, run.version)]).await?;
+        }
         let (database, columns, pending) = (self.clone(), Arc::clone(&batch.columns), Some(batch));
-        Ok(QueryStream { database, source, scope, columns, run, pending, delivered, ending: None })
+        Ok(QueryStream {
+            database,
+            source,
+            scope,
+            columns,
+            run,
+            pending,
+            restart: None,
+            delivered,
+            checkpoint,
+            commits: commits.into(),
+            ending: None,
+        })
     }
 }

@@ -19,7 +19,7 @@ use super::prefix::{Prefix, Replay};
 use super::run::Run;
 use crate::columnar::{Loader, estimate_row_count};
 use crate::error::{QueryError, Result};
-use crate::execute::{Execution, Row, Rows};
+use crate::execute::{Execution, Row, Rows, State};
 use crate::plan::batch::{Program, Statistics, compile_program};
 use crate::plan::explain::OperatorProfile;
 use crate::plan::{KeyAccess, KeyOrder, Operator, Plan, Step};
@@ -134,6 +134,7 @@ impl<'a> AdaptiveRun<'a> {
             &plan.query.branches[self.branch_index],
             statistics,
             row_operator_count,
+            self.execution.state.sink.is_some(),
         )
     }
 
@@ -329,7 +330,7 @@ impl<'a> AdaptiveRun<'a> {
             } else {
                 BATCH_ROW_COUNT
             },
-            state: state.fork(),
+            state: State { sink: state.sink.clone(), ..state.fork() },
             row_counts: self.execution.row_counts.to_vec(),
             builds: program.builds.iter().map(|_| Default::default()).collect(),
             profiles: state

@@ -14,6 +14,7 @@ use crate::execute::stream_items;
 use crate::parse::ast::SubqueryKind;
 use crate::plan::Slot;
 use crate::plan::batch::{BatchOperators, BatchStep, PARENT, WEIGHT};
+use crate::plan::source::find_source_branch;
 use crate::value::Value;
 use crate::value::operators::create_overflow_error;
 
@@ -163,6 +164,13 @@ impl<'a> BatchExecution<'a> {
         [first, second]: &'a [BatchStep; 2],
         batch: &Batch,
     ) -> Result<Vec<usize>> {
+        let source_branch = match first {
+            BatchStep::Scan(scan) => find_source_branch(&scan.accesses),
+            _ => None,
+        };
+        if let Some(choice) = self.execution.find_earlier_choice(source_branch) {
+            return Ok(vec![choice; batch.length]);
+        }
         let mut choices = vec![None; batch.length];
         for max_count in SAMPLE_ROW_COUNTS {
             let max_counts: Vec<_> =
@@ -180,7 +188,9 @@ impl<'a> BatchExecution<'a> {
                 break;
             }
         }
-        Ok(choices.into_iter().map(|choice| choice.unwrap_or(0)).collect())
+        let choices: Vec<_> = choices.into_iter().map(|choice| choice.unwrap_or(0)).collect();
+        choices.first().inspect(|&&choice| self.execution.record_choice(source_branch, choice));
+        Ok(choices)
     }
 
     pub(super) fn run_alternatives(

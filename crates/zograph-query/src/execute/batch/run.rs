@@ -56,7 +56,7 @@ impl Worker {
     pub(super) fn new(run: &Arc<Run>) -> Self {
         Self {
             run: Arc::clone(run),
-            state: run.state.fork(),
+            state: State { sink: run.state.sink.clone(), ..run.state.fork() },
             transaction: Transaction::read_only(run.loader.snapshot.clone()),
             changes: Changes::default(),
             profiler: run.profiles.as_ref().map(|_| Profiler::new(run.program.operator_count)),

@@ -60,12 +60,14 @@ pub(super) struct Compiler<'a> {
 }
 
 /// Returns the program of `branch`, unless it has none or would gain nothing from arrays. The first
-/// `row_operator_count` operators keep their form.
+/// `row_operator_count` operators keep their form. With `is_stream`, its rows have the slots of the
+/// branch's source.
 pub(crate) fn compile_program(
     plan: &Plan,
     branch: &Branch,
     statistics: &Statistics,
-    row_operator_count: usize,
+    mut row_operator_count: usize,
+    is_stream: bool,
 ) -> Option<Program> {
     // A run that changes its form repeats rows, so they must be repeatable.
     if plan.is_write || plan.allocator.has_random_call {
@@ -87,13 +89,26 @@ pub(crate) fn compile_program(
         aggregated_patterns: list_aggregated_patterns(&branch.operators),
         has_row_filter: false,
     };
+    let source = branch.source.as_ref().filter(|_| is_stream);
+    if source.is_some_and(|it| it.unwound_slot.is_some()) {
+        // Only the executor of single rows numbers the elements.
+        let index =
+            branch.operators.iter().position(|it| matches!(it.step, Step::Unwind { .. }))?;
+        row_operator_count = row_operator_count.max(index + 1);
+    }
     let operators = compiler.compile_branch(&branch.operators, row_operator_count)?;
+    let source_slots = source.iter().flat_map(|it| &it.slots);
+    let compile_key = |&slot| {
+        let kind = VectorKind::Variable { slot, needs_row: false };
+        VectorExpression::new(kind, Vec::new(), Span::default())
+    };
     let outputs = branch
         .outputs
         .iter()
         .map(|&slot| compiler.compile_variable(slot, Span::default()))
+        .chain(source_slots.clone().map(compile_key))
         .collect_vec();
-    let mut live = branch.outputs.iter().copied().collect();
+    let mut live = branch.outputs.iter().chain(source_slots).copied().collect();
     let operators = compiler.optimize_operators(operators, &mut live, false, true);
     let requirements = compiler.list_requirements(&operators, &outputs);
     let Compiler {

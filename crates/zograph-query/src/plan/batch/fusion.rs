@@ -9,6 +9,7 @@ use super::{
 };
 use crate::parse::ast::Span;
 use crate::plan::KeyOrder;
+use crate::plan::source::find_source_branch;
 
 type Remainder = VecDeque<Arc<BatchOperator>>;
 
@@ -42,6 +43,8 @@ impl Compiler<'_> {
         let (mut remainder, mut fused) = (Remainder::from(operators), Vec::new());
         while let Some(operator) = remainder.pop_front() {
             let step = match &operator.step {
+                // It has one input row, and a stream can start at any of its rows.
+                BatchStep::Scan(scan) if find_source_branch(&scan.accesses).is_some() => None,
                 BatchStep::Scan(scan)
                     if scan.inputs.is_empty() && !(is_first && fused.is_empty()) =>
                 {

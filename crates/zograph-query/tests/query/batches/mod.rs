@@ -1,6 +1,7 @@
 //! Execution in batches. The harness compares every read with its execution one row at a time.
 
 mod adaptive;
+mod checkpoints;
 mod generate;
 
 use std::collections::BTreeSet;

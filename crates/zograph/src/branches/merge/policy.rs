@@ -107,7 +107,7 @@ impl Policy {
     }
 
     /// Returns the rules for the conflicts of `schemas`, in which the rule for one endpoint pair
-    /// covers the other pairs of its relationship type.
+    /// covers the other pairs of its relationship type. Rules that differ resolve none of them.
     pub(super) fn extend_to_pairs(&self, schemas: Sides<&Schema>) -> Self {
         let mut policy = self.clone();
         for side in [schemas.source, schemas.target] {
@@ -115,13 +115,15 @@ impl Policy {
             for (name, take) in &self.tables {
                 if let Some(name) = side.find_table(name).and_then(|it| it.find_relationship_type())
                 {
-                    type_rules.entry(name).or_insert(*take);
+                    let rule = type_rules.entry(name).or_insert(*take);
+                    *rule = if rule == take { *take } else { OnConflict::Fail };
                 }
             }
             for table in side.list_tables() {
                 if let Some(take) = table.find_relationship_type().and_then(|it| type_rules.get(it))
                 {
-                    policy.tables.entry(table.name.clone()).or_insert(*take);
+                    let rule = policy.tables.entry(table.name.clone()).or_insert(*take);
+                    *rule = if *take == OnConflict::Fail { *take } else { *rule };
                 }
             }
         }

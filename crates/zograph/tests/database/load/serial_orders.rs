@@ -1,5 +1,6 @@
 //! Each kind of load beside each kind of commit. The reference is a serial execution of the two.
 
+use futures::future::maybe_done;
 use serde_json::{Value as Json, json};
 use zograph::load::{LoadMode, LoadOptions, LoadRequest, LoadResponse};
 use zograph::query::QueryRequest;
@@ -255,6 +256,37 @@ async fn a_load_does_not_count_an_endpoint_that_a_commit_creates() {
         let LoadResponse { counts, tables, .. } = response.unwrap();
         let expected = RowCounts { inserted: 2 + created_node_count, updated: 0, deleted: 0 };
         assert_eq!((counts, tables[0].created_node_count), (Some(expected), created_node_count));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_does_not_subtract_an_endpoint_twice_if_another_load_writes_it_again() {
+    let edges = json!({"op": "create_table", "table": "Link", "kind": "edge", "from": "Item", "to": "Item"});
+    let mut setup = list_item_setup(false);
+    setup.push(Step::Mutations(json!([edges])));
+    // One of these is between the check by the loading process and that by the committer.
+    for poll_count in 0..6 {
+        let options = LoadOptions { create_missing_endpoints: true, ..LoadOptions::default() };
+        let request = create_request(&[("Link", "from,to\n1,4\n1,5\n")], options);
+        let (harness, progress) = (create_harness(&setup).await, request.progress.clone());
+        let request = LoadRequest { branch: BRANCH.into(), ..request };
+        let mut load = Box::pin(maybe_done(start_load(&harness.database, request).await));
+        run_steps(&harness, &[Step::Statement("CREATE (:Item {id: 4})")]).await;
+        let mut remaining_count = poll_count;
+        while futures::poll!(&mut load).is_pending() {
+            if progress.get_state().phase == "publishing" {
+                let Some(count) = u32::checked_sub(remaining_count, 1) else { break };
+                remaining_count = count;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+        let options = LoadOptions { mode: LoadMode::Upsert, ..LoadOptions::default() };
+        let other = move || create_request(&[("Item", "id\n4\n")], options);
+        run_steps(&harness, &[create_load_step(other)]).await;
+        load.as_mut().await;
+        let LoadResponse { counts, tables, .. } = load.as_mut().take_output().unwrap().unwrap();
+        let expected = RowCounts { inserted: 3, updated: 0, deleted: 0 };
+        assert_eq!((counts, tables[0].created_node_count), (Some(expected), 1), "{poll_count}");
     }
 }
 
@@ -537,4 +569,30 @@ async fn a_load_that_omits_the_owner_column_does_not_depend_on_the_former_owner(
             assert_outcome(statements[0], &setup, create_load, &steps, LoadLast).await;
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unchanged_since_holds_for_an_empty_table_after_an_adopting_merge() {
+    let harness = Harness::create(1).await;
+    let create_table = |table| {
+        let columns = json!([{"name": "id", "type": "int64"}]);
+        json!({"op": "create_table", "table": table, "kind": "node", "primary_key": "id", "columns": columns})
+    };
+    harness.commit("main", json!(["Empty", "Emptied", "Dropped"].map(create_table))).await;
+    harness
+        .commit("main", json!(["Emptied", "Dropped"].map(|it| upsert(it, json!({"id": 1})))))
+        .await;
+    harness.fork("feature", "main").await;
+    let version = harness.commit("feature", json!([upsert_file("own", 1)])).await;
+    let check_guard = async |table: &str| {
+        let guard = json!({"table": table, "key": {"id": 1}, "unchanged_since": version});
+        let request = json!({"branch": "feature", "preconditions": [guard], "mutations": []});
+        harness.database.commit(parse(request)).await.map(drop).map_err(|error| error.code)
+    };
+    let deletion = json!({"op": "delete", "table": "Emptied", "key": {"id": 1}});
+    harness.commit("main", json!([deletion, {"op": "drop_table", "table": "Dropped"}])).await;
+    harness.commit("main", upsert_files("new", 2_000, 1)).await;
+    harness.merge("main", "feature", "fail").await.unwrap();
+    assert_eq!(check_guard("Empty").await, Ok(()));
+    assert_eq!(check_guard("Emptied").await, Err(ErrorCode::Conflict));
 }

@@ -19,6 +19,9 @@ use crate::harness::{Harness, assert_error, parse};
 const FILL_TABLE: &str = "UNWIND range(1, 30000) AS n CREATE (:File {path: toString(n), size: n})";
 /// About 4 KiB for each of 30,000 rows, which `/v1/query` refuses.
 const LARGE_QUERY: &str = "MATCH (f:File) RETURN f.size AS size, $text AS text";
+/// A continuation must count the rows before the `LIMIT` again.
+const QUERY_WITHOUT_CHECKPOINTS: &str =
+    "UNWIND range(1, 9000000) AS n WITH n LIMIT 9000000 WHERE n > 0 RETURN n";
 
 async fn create_files() -> Harness {
     let harness = Harness::create(1).await;
@@ -213,7 +216,7 @@ async fn arrow_streams_continue_at_every_cursor_with_the_same_schema() {
 #[tokio::test(start_paused = true)]
 async fn a_continuation_answers_while_it_skips_rows_for_longer_than_a_request_may_take() {
     let database = Harness::create(1).await.database;
-    let request = QueryRequest::new("UNWIND range(1, 9000000) AS n RETURN n");
+    let request = QueryRequest::new(QUERY_WITHOUT_CHECKPOINTS);
     let mut stream = database.open_query_stream(&request.clone().into()).await.unwrap();
     let row_count = read_first_column(&mut stream, 10).await.len();
     let request = QueryStreamRequest { cursor: Some(stream.get_cursor()), ..request.into() };
@@ -240,4 +243,82 @@ async fn a_continuation_answers_while_it_skips_rows_for_longer_than_a_request_ma
         start.elapsed()
     );
     assert_eq!(first_value, row_count + 1);
+}
+
+/// Returns the output of `work` and the time slices that it has taken.
+async fn count_time_slices<T>(work: impl Future<Output = T>) -> (T, usize) {
+    let (mut work, mut slice_count) = (std::pin::pin!(work), 0);
+    loop {
+        if let std::task::Poll::Ready(output) = futures::poll!(&mut work) {
+            return (output, slice_count);
+        }
+        tokio::time::advance(Duration::from_micros(100)).await;
+        slice_count += 1;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_continuation_does_not_compute_the_delivered_rows_again() {
+    let harness = create_files().await;
+    // With a source row of several batches, the cursor also has rows after its checkpoint.
+    for query in [
+        "UNWIND range(1, 3) AS a UNWIND range(1, 2000) AS b RETURN a * 2000 + b, $text",
+        "MATCH (f:File) WHERE f.size % 5 = 0 RETURN f.size, $text SKIP 7 LIMIT 5000",
+    ] {
+        let request = QueryStreamRequest { query: query.into(), ..build_large_request().into() };
+        let mut stream = harness.database.open_query_stream(&request).await.unwrap();
+        let (expected, mut values) = (read_first_column(&mut stream, usize::MAX).await, Vec::new());
+        let mut request = request;
+        while values.len() < expected.len() {
+            stream = harness.database.open_query_stream(&request).await.unwrap();
+            values.extend(read_first_column(&mut stream, 1).await);
+            request.cursor = Some(stream.get_cursor());
+        }
+        assert!(values == expected, "{query}");
+    }
+    let request = QueryRequest::new("UNWIND range(1, 9000000) AS n RETURN n").into();
+    let (stream, first_count) =
+        count_time_slices(harness.database.open_query_stream(&request)).await;
+    let mut stream = stream.unwrap();
+    let row_count = read_first_column(&mut stream, 10).await.len();
+    let request = QueryStreamRequest { cursor: Some(stream.get_cursor()), ..request };
+    drop(stream);
+    let (stream, later_count) =
+        count_time_slices(harness.database.open_query_stream(&request)).await;
+    assert_eq!(read_first_column(&mut stream.unwrap(), 1).await[0], row_count + 1);
+    assert!(later_count < 3 * first_count, "{later_count} slices, and at first {first_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_continuation_keeps_the_time_of_its_first_rows() {
+    let database = Harness::create(1).await.database;
+    let request = QueryRequest::new("UNWIND range(1, 200000) AS n RETURN datetime()").into();
+    let mut stream = database.open_query_stream(&request).await.unwrap();
+    let first_time = read_first_column(&mut stream, 1).await.swap_remove(0);
+    let request = QueryStreamRequest { cursor: Some(stream.get_cursor()), ..request };
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    let mut stream = database.open_query_stream(&request).await.unwrap();
+    assert_eq!(read_first_column(&mut stream, 1).await[0], first_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_restarts_although_each_read_is_cancelled() {
+    let database = Harness::create(1).await.database;
+    let request = QueryRequest::new(QUERY_WITHOUT_CHECKPOINTS).into();
+    let mut stream = database.open_query_stream(&request).await.unwrap();
+    let mut row_count = read_first_column(&mut stream, 1).await.len();
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    let mut batch_count = 0;
+    for _ in 0..100_000 {
+        if let Some(rows) = futures::FutureExt::now_or_never(stream.read_rows()) {
+            let rows = rows.unwrap().unwrap();
+            assert_eq!(rows[0][0], row_count + 1);
+            (row_count, batch_count) = (row_count + rows.len(), batch_count + 1);
+        }
+        if batch_count == 4 {
+            return;
+        }
+        tokio::time::advance(Duration::from_micros(100)).await;
+    }
+    panic!("the stream has not advanced after {batch_count} batches");
 }

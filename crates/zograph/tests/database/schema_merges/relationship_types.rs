@@ -43,3 +43,11 @@ async fn two_pairs_that_both_sides_added_conflict_with_a_renamed_column() {
         diverge(BASE, &pairs, &format!("{pairs} ALTER TABLE Link RENAME cost TO x")).await;
     harness.assert_refused(&EVERY_WINNER, "new endpoint pair").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn opposite_resolutions_for_two_pairs_resolve_no_schema_conflict() {
+    let [left, right] = ["price", "fee"].map(|it| format!("ALTER TABLE Link RENAME cost TO {it}"));
+    let rules = [("Link", "right"), ("Link(B->A)", "left")]
+        .map(|(table, take)| serde_json::json!({"table": table, "take": take}));
+    diverge(BASE, &left, &right).await.assert_conflict("left", &rules, "Link").await;
+}

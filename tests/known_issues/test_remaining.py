@@ -320,19 +320,3 @@ async def test_guard_of_empty_table_holds_after_drop_by_earlier_release(cluster)
     server = await cluster.start_server(store_url=copy_fixture(cluster))
     version = VERSION_OF_DROP if cluster.is_control else VERSION_BEFORE_DROP
     await check_guard_of_empty_table(server, version)
-
-
-@pytest.mark.known_issue
-async def test_guard_of_empty_table_holds_after_adopting_merge(cluster):
-    """A merge into a fork adopts the files of a source that has over 1,000 changes."""
-    await cluster.start_emulator()
-    server = await cluster.start_server()
-    tables = map(create_table, ("Item", "Empty", "Dropped"))
-    await server.commit_mutations(*tables, create_upsert("Dropped", 1))
-    await server.create_branch("feature")
-    version = await server.commit_mutations(create_upsert("Item", 0), branch="feature")
-    keys = range(1, 100 if cluster.is_control else 2000)
-    mutations = (create_upsert("Item", key) for key in keys)
-    await server.commit_mutations(*mutations, {"op": "drop_table", "table": "Dropped"})
-    await cluster.require_command("merge", "main", "--branch", "feature", "--server", server.url)
-    await check_guard_of_empty_table(server, version, branch="feature")

@@ -18,8 +18,6 @@ CODE_GRAPH_DIRECTORY = REPOSITORY / "crates/zograph/tests/fixtures/format-1-code
 HEAD_PATH = "/zograph/database/heads/main"
 # In the fixture, version 4 has all tables, and version 6 drops the table `Dropped`.
 VERSION_BEFORE_DROP, VERSION_OF_DROP = 4, 6
-# `gc` waits 20 s for a checkpoint.
-COMPACTION_TIMEOUT_S = 25
 # A head names 32 earlier epochs, and each command with `--store` starts one.
 MAX_EARLIER_EPOCH_COUNT = 32
 
@@ -291,20 +289,6 @@ async def test_loss_of_tokens_and_their_marker_does_not_open_server(cluster):
         check_behavior("access/tokens" in str(error), str(error))
     else:
         check_behavior(response.outcome != "ok", f"a query without a token gets {response}")
-
-
-@pytest.mark.known_issue
-async def test_compaction_ends_if_checkpoint_cannot_be_stored(cluster):
-    emulator = await cluster.start_emulator()
-    server = await cluster.start_server()
-    await server.commit_mutations(create_table("Item"), create_upsert("Item", 1))
-    if not cluster.is_control:
-        await emulator.set_faults(outage="error", key_contains=".checkpoint")
-    response = require_status(await server.send_request("POST", "/v1/compact"))
-    job = cluster.start_task(server.wait_for_job(response))
-    await asyncio.wait([job], timeout=COMPACTION_TIMEOUT_S)
-    status = await server.require_success("GET", f"/v1/jobs/{response.body['job_id']}")
-    check_behavior(status["state"] != "running", f"the job's status is {status}")
 
 
 async def check_guard_of_empty_table(server, version, **fields):

@@ -190,6 +190,21 @@ impl Input {
         usize::try_from(byte_count).ok().filter(|byte_count| *byte_count <= max_bytes)
     }
 
+    /// Returns the number of rows of a Parquet input, whose footer may decode to `limit_bytes`. Only
+    /// the footer of a plain file is read. May block.
+    pub fn count_parquet_rows(self, temporary_directory: &Path, limit_bytes: usize) -> Result<u64> {
+        let locator = Locator::for_rows(&self.name);
+        let open_file = || match self.source.attach_hasher(&SharedHasher::default())? {
+            HashedSource::Bytes(bytes) => match bytes.decompress()?.1 {
+                ByteSource { file: Some(file), .. } => Ok(file),
+                bytes => bytes.into_file(temporary_directory),
+            },
+            _ => Err(io::Error::other("the source must be a file or a byte stream")),
+        };
+        let file = open_file().map_err(|error| locator.reject_input(error))?;
+        columnar::count_rows(&file, limit_bytes, &locator)
+    }
+
     /// Reads the input to its end without parsing it, and returns its digest.
     pub fn compute_digest(self) -> Result<InputDigest> {
         let hasher = SharedHasher::default();

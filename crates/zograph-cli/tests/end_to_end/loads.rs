@@ -88,6 +88,13 @@ async fn a_truncated_file_of_an_export_is_refused() {
             run(&command, "").await.assert_failure(2, &format!("{name} has 1 complete row"));
         }
     }
+    run("export earlier", "").await.into_text();
+    run("load Item=-", "id,size\nc,33\n").await.into_text();
+    run("export later", "").await.into_text();
+    run("load --mode replace later", "").await.into_text();
+    let get_path = |export_name| directory.path().join(export_name).join("Item.parquet");
+    fs::copy(get_path("earlier"), get_path("later")).unwrap();
+    run("load --mode replace later", "").await.assert_failure(2, "parquet has 2 complete rows");
 }
 
 #[tokio::test]

@@ -18,5 +18,5 @@ pub use arrow_stream::{
     ARROW_MESSAGE_MARKER, ArrowMessage, ArrowStreamEncoder, find_arrow_message,
 };
 pub(crate) use batches::{BatchReader, hash_batches};
-pub(crate) use parquet_reader::ParquetReader;
+pub(crate) use parquet_reader::{ParquetReader, count_rows};
 pub(crate) use parquet_writer::ParquetWriter;

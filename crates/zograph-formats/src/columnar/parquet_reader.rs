@@ -22,6 +22,7 @@ use super::int96::expose_int96;
 use super::pages::{Account, Interruption, RowGroupPages};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
+use crate::location::Locator;
 
 /// A power of two, like every smaller number of rows that a batch may have.
 const MAX_BATCH_ROW_COUNT: usize = 1_024;
@@ -32,19 +33,27 @@ const FOOTER_EXPANSION_FACTOR: usize = 32;
 const LIMIT_ADVICE: &str = "or raise --memory-mib of a load with --store";
 
 /// Runs a call into the Parquet library, which panics on some damaged files.
-fn call_decoder<T, E: Display>(target: &Target, call: impl FnOnce() -> Result<T, E>) -> Result<T> {
+fn call_decoder<T, E: Display>(
+    locator: &Locator,
+    call: impl FnOnce() -> Result<T, E>,
+) -> Result<T> {
     let reason = match catch_unwind(AssertUnwindSafe(call)) {
         Ok(Ok(output)) => return Ok(output),
         Ok(Err(error)) => error.to_string(),
         Err(_) => "the decoder failed an assertion".to_owned(),
     };
-    Err(target.locator.reject_input(format!("the file is not valid Parquet: {reason}")))
+    Err(locator.reject_input(format!("the file is not valid Parquet: {reason}")))
 }
 
 /// Returns the footer of a file of `file_length` bytes, unless it has more than `max_bytes`.
-fn read_footer(file: &File, file_length: u64, max_bytes: usize, target: &Target) -> Result<Bytes> {
+fn read_footer(
+    file: &File,
+    file_length: u64,
+    max_bytes: usize,
+    locator: &Locator,
+) -> Result<Bytes> {
     let tail_offset = file_length.saturating_sub(FOOTER_SIZE as u64);
-    let length = call_decoder(target, || {
+    let length = call_decoder(locator, || {
         let tail = FooterTail::try_from(&file.get_bytes(tail_offset, FOOTER_SIZE)?[..])?;
         match tail.metadata_length() {
             _ if tail.is_encrypted_footer() => Err(ParquetError::NYI("an encrypted footer".into())),
@@ -55,14 +64,24 @@ fn read_footer(file: &File, file_length: u64, max_bytes: usize, target: &Target)
         }
     })?;
     if length > max_bytes {
-        let mut error = target.locator.reject_input(format!(
+        let mut error = locator.reject_input(format!(
             "the footer has {length} bytes, and the limit is {max_bytes}; write fewer row groups, \
              {LIMIT_ADVICE}"
         ));
         error.code = ErrorCode::LimitExceeded;
         return Err(error);
     }
-    call_decoder(target, || file.get_bytes(tail_offset - length as u64, length))
+    call_decoder(locator, || file.get_bytes(tail_offset - length as u64, length))
+}
+
+/// Returns the number of rows that the footer of `file` states. Decoding it may take `limit_bytes`.
+pub(crate) fn count_rows(file: &File, limit_bytes: usize, locator: &Locator) -> Result<u64> {
+    let file_length = file.metadata().map_err(|error| locator.reject_input(error))?.len();
+    let max_footer_bytes = limit_bytes / FOOTER_EXPANSION_FACTOR;
+    let footer = read_footer(file, file_length, max_footer_bytes, locator)?;
+    let (metadata, _) = call_decoder(locator, || decode_footer(&footer, max_footer_bytes))?;
+    let row_counts = metadata.row_groups().iter().map(|group| group.num_rows().unsigned_abs());
+    Ok(row_counts.fold(0, u64::saturating_add))
 }
 
 struct OpenFile {
@@ -93,14 +112,16 @@ impl OpenFile {
             let pages =
                 RowGroupPages { file, file_length: *file_length, metadata, row_group, account };
             let mut decode_batches = || {
-                let mut batches = call_decoder(target, || {
+                let mut batches = call_decoder(&target.locator, || {
                     let row_count = batch_row_count;
                     ParquetRecordBatchReader::try_new_with_row_groups(
                         levels, &pages, row_count, None,
                     )
                 })?;
                 let mut repeated_row_count = (*row_number - first_row_number) as usize;
-                while let Some(batch) = call_decoder(target, || batches.next().transpose())? {
+                while let Some(batch) =
+                    call_decoder(&target.locator, || batches.next().transpose())?
+                {
                     let offset = repeated_row_count.min(batch.num_rows());
                     repeated_row_count -= offset;
                     let batch = batch.slice(offset, batch.num_rows() - offset);
@@ -146,11 +167,11 @@ impl ParquetReader {
         let file_length =
             file.metadata().map_err(|error| target.locator.reject_input(error))?.len();
         let max_footer_bytes = target.memory.limit_bytes / FOOTER_EXPANSION_FACTOR;
-        let footer = read_footer(&file, file_length, max_footer_bytes, &target)?;
+        let footer = read_footer(&file, file_length, max_footer_bytes, &target.locator)?;
         let (metadata, fields) =
-            call_decoder(&target, || decode_footer(&footer, max_footer_bytes))?;
+            call_decoder(&target.locator, || decode_footer(&footer, max_footer_bytes))?;
         let footer_offset = file_length - (footer.len() + FOOTER_SIZE) as u64;
-        call_decoder(&target, || check_single_file(&file, &metadata, footer_offset))?;
+        call_decoder(&target.locator, || check_single_file(&file, &metadata, footer_offset))?;
         let names = fields.iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;
@@ -160,7 +181,7 @@ impl ParquetReader {
         let read_fields = (0..positions.len()).filter(is_read);
         let schema = metadata.file_metadata().schema_descr();
         let projection = ProjectionMask::roots(schema, read_fields);
-        let levels = call_decoder(&target, || {
+        let levels = call_decoder(&target.locator, || {
             let (schema, fields) = expose_int96(schema, &fields)?;
             parquet_to_arrow_field_levels(&schema, projection, Some(&fields))
         })?;

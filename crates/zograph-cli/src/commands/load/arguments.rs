@@ -184,13 +184,17 @@ fn create_input(path: &Path, options: ReadOptions) -> Result<Input, Error> {
     Ok(Input { options, ..Input::from_path(path) })
 }
 
-fn parse_inputs(arguments: &[String], options: &ReadOptions) -> Result<Vec<(String, Input)>> {
+fn parse_inputs(
+    arguments: &[String],
+    options: &ReadOptions,
+    resources: &LoadResources,
+) -> Result<Vec<(String, Input)>> {
     let reject = |message: String| Error::new(ErrorCode::InvalidRequest, message);
     let mut inputs = Vec::new();
     for argument in arguments {
         if Path::new(argument).is_dir() {
             let (files, WriteOptions { format, escape_formulas, exact_text }) =
-                list_exported_files(Path::new(argument))?;
+                list_exported_files(Path::new(argument), resources)?;
             let options = ReadOptions {
                 format: Some(format),
                 escape_formulas,
@@ -222,6 +226,13 @@ impl LoadArguments {
     pub(super) fn into_request(self) -> Result<LoadRequest> {
         let reserved_mib = PROCESS_MIB + self.get_cache_mib();
         let load_mib = self.resources.memory_mib.saturating_sub(reserved_mib).max(MIN_LOAD_MIB);
+        let (given, default) = (self.resources, LoadResources::default());
+        let resources = LoadResources {
+            thread_count: given.thread_count.map_or(default.thread_count, usize::from),
+            memory_bytes: (load_mib as usize) << 20,
+            decode_memory_bytes: ((given.memory_mib as usize) << 20) / 4 * 3,
+            temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
+        };
         let Self { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns, .. } = self;
         let ScipArguments { scip, repository, table_prefix, prune, file_values } = self.scip;
         let content = match scip {
@@ -235,7 +246,7 @@ impl LoadArguments {
                 LoadContent::Scip(create_input(&path, ReadOptions::default())?, options)
             }
             None => {
-                let inputs = parse_inputs(&self.inputs, &self.read.into_options())?;
+                let inputs = parse_inputs(&self.inputs, &self.read.into_options(), &resources)?;
                 LoadContent::Tables(
                     inputs,
                     LoadOptions {
@@ -246,13 +257,6 @@ impl LoadArguments {
                     },
                 )
             }
-        };
-        let (given, default) = (self.resources, LoadResources::default());
-        let resources = LoadResources {
-            thread_count: given.thread_count.map_or(default.thread_count, usize::from),
-            memory_bytes: (load_mib as usize) << 20,
-            decode_memory_bytes: ((given.memory_mib as usize) << 20) / 4 * 3,
-            temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
         };
         let (write_id, message, metadata) = self.write.into_fields();
         Ok(LoadRequest {

@@ -11,7 +11,9 @@ use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
-use zograph::load::{ExportRequest, ExportSummary, Format, TableExporter, WriteOptions};
+use zograph::load::{
+    ExportRequest, ExportSummary, Format, Input, LoadResources, TableExporter, WriteOptions,
+};
 use zograph::{
     Error, ErrorCode, IndexInfo, Mutation, ReadOperation, ReadRequest, ReadResponse,
     TableDefinition, TableKind, TablesRequest, TablesResponse,
@@ -100,13 +102,18 @@ fn count_complete_rows(path: &Path, is_csv: bool) -> io::Result<u64> {
 }
 
 /// Fails if the exported file `path` has fewer than `expected_count` rows.
-fn check_row_count(path: &Path, format: Format, expected_count: u64) -> Result<()> {
-    // A truncated Parquet file has no footer, which its reader reports.
-    if format == Format::Parquet {
-        return Ok(());
-    }
-    let row_count = count_complete_rows(path, format == Format::Csv)
-        .map_err(|error| reject_request(format!("{}: {error}", path.display())))?;
+fn check_row_count(
+    path: &Path,
+    format: Format,
+    expected_count: u64,
+    resources: &LoadResources,
+) -> Result<()> {
+    let row_count = match format {
+        Format::Parquet => Input::from_path(path)
+            .count_parquet_rows(&resources.temporary_directory, resources.decode_memory_bytes)?,
+        _ => count_complete_rows(path, format == Format::Csv)
+            .map_err(|error| reject_request(format!("{}: {error}", path.display())))?,
+    };
     if row_count >= expected_count {
         return Ok(());
     }
@@ -121,6 +128,7 @@ fn check_row_count(path: &Path, format: Format, expected_count: u64) -> Result<(
 /// Returns the tables and files of an export, and the options that it was written with.
 pub(super) fn list_exported_files(
     directory: &Path,
+    resources: &LoadResources,
 ) -> Result<(Vec<(String, PathBuf)>, WriteOptions)> {
     let path = directory.join(MANIFEST_NAME);
     let manifest = fs::read(&path).and_then(|text| Ok(serde_json::from_slice::<Manifest>(&text)?));
@@ -136,7 +144,7 @@ pub(super) fn list_exported_files(
             return Err(reject_request(format!("{}: {file:?} is not a file name", path.display())));
         }
         let path = directory.join(file);
-        check_row_count(&path, manifest.format, row_count)?;
+        check_row_count(&path, manifest.format, row_count, resources)?;
         files.push((table, path));
     }
     let Manifest { format, escape_formulas, exact_text, .. } = manifest;

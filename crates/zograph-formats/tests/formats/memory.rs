@@ -327,3 +327,44 @@ fn a_thread_waits_for_the_memory_that_another_holds() {
         assert_eq!(receiver.try_iter().count(), 1);
     }
 }
+
+/// Returns a Parquet file whose footer has 50,000 properties, and JSON Lines whose second zstd frame
+/// has a window of 32 MiB.
+fn create_files_with_large_readers() -> [Vec<u8>; 2] {
+    let properties = vec![KeyValue::new("key".into(), "value".to_owned()); 50_000];
+    let options = configure_zstd().set_key_value_metadata(Some(properties));
+    let first_frame = zstd::encode_all(&b"{\"key\": 0}\n"[..], 1).unwrap();
+    let mut encoder = zstd::Encoder::new(first_frame, 1).unwrap();
+    encoder.window_log(25).unwrap();
+    for key in 1..200_000 {
+        std::io::Write::write_all(&mut encoder, format!("{{\"key\": {key}}}\n").as_bytes())
+            .unwrap();
+    }
+    [encode_column(repeat_string(1, 1), options), encoder.finish().unwrap()]
+}
+
+#[test]
+#[should_panic(expected = "get_used_bytes")]
+fn large_footers_and_windows_are_reserved_for_one_input_at_a_time() {
+    for file in &create_files_with_large_readers() {
+        let budget = MemoryBudget::new(1 << 30);
+        let memory = DecodeMemory::new(64 * MIB, &budget);
+        let open_input = || {
+            let table = define_table(&[("key", "int64"), ("value", "string")]);
+            let input = create_input(&file[..], ReadOptions::default());
+            let mut reader = input.open(table, &std::env::temp_dir(), memory.clone(), false)?;
+            reader.read_chunk(MIB).map(|_| reader)
+        };
+        let first_reader = open_input().unwrap();
+        assert!(budget.get_used_bytes(zograph_table::MemoryClass::Job) >= 32 * MIB);
+        let (sender, receiver) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(|| sender.send(open_input().is_ok()).unwrap());
+            assert!(receiver.recv_timeout(Duration::from_millis(100)).is_err());
+            drop(first_reader);
+        });
+        assert_eq!(receiver.recv(), Ok(true));
+        visit_values(file, "string", &memory, |_| {}).unwrap();
+        assert_eq!(budget.get_used_bytes(zograph_table::MemoryClass::Job), 0);
+    }
+}

@@ -63,9 +63,35 @@ async fn backup_over_a_slow_link_takes_the_time_of_its_data() {
     }
     let destination = source.create_empty_store();
     let (connection, start) = (destination.start_process(), Instant::now());
-    connection.limit_put_rate(BYTES_PER_SECOND);
+    connection.limit_transfer_rate(BYTES_PER_SECOND);
     let report = run_backup(&source.start_process(), &connection, Default::default()).await;
     let transfer_time_s = report.unwrap().copied_bytes as f64 / BYTES_PER_SECOND;
     let time_limit = Duration::from_secs_f64(transfer_time_s * 1.2 + 5.0);
     assert!(start.elapsed() < time_limit, "{:?} exceeds {time_limit:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "timed out after")]
+async fn restore_and_verification_over_a_slow_link_take_the_time_of_their_data() {
+    const BYTES_PER_SECOND: f64 = 0.5e6;
+    let (source, writer) = Cluster::create(1).await;
+    for index in 0..20 {
+        let branch = format!("branch-{index}");
+        writer.fork(&branch, "main").await;
+        let row = json!({"path": "a", "owner": generate_text(&source, 900_000)});
+        writer.commit_fragment(&branch, json!([upsert("File", row)])).await;
+    }
+    let backup = source.create_empty_store();
+    run_backup(&writer, &backup.start_process(), Default::default()).await.unwrap();
+
+    let (reader, start) = (backup.start_process(), Instant::now());
+    reader.limit_transfer_rate(BYTES_PER_SECOND);
+    let destination = source.create_empty_store().start_process();
+    let report = run_backup(&reader, &destination, Default::default()).await.unwrap();
+    let time_limit = Duration::from_secs_f64(report.copied_bytes as f64 / BYTES_PER_SECOND * 1.2);
+    assert!(start.elapsed() < time_limit, "{:?} exceeds {time_limit:?}", start.elapsed());
+
+    let verifier = backup.start_process();
+    verifier.limit_transfer_rate(BYTES_PER_SECOND);
+    assert_eq!(verifier.verify_all().await.problems, [""; 0]);
 }

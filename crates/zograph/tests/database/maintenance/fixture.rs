@@ -40,7 +40,9 @@ struct Connection {
     failing_key_part: Mutex<Option<String>>,
     /// Puts of files fail, as they do on a disk that is nearly full.
     is_full: AtomicBool,
-    /// The rate that all puts share, and when the link has sent those so far.
+    /// Every put fails, as it does with read-only credentials.
+    is_read_only: AtomicBool,
+    /// The rate that all gets and puts share, and when the link has sent those so far.
     link: Mutex<Option<(f64, Instant)>>,
     /// Each task starts up to this many milliseconds late.
     max_spawn_delay_ms: AtomicU64,
@@ -88,7 +90,7 @@ impl Connection {
         self.request_budget.send_modify(|budget| *budget -= 1);
     }
 
-    /// Takes turns with the other puts, as the packets of several connections do.
+    /// Takes turns with the other requests, as the packets of several connections do.
     async fn send_body(&self, bytes: &Bytes) {
         for packet in bytes.chunks(64 << 10) {
             let send_time = self.link.lock().as_mut().map(|(bytes_per_second, free_at)| {
@@ -114,18 +116,23 @@ impl Connection {
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
         self.admit_read(key).await?;
-        self.objects.get(key).await
+        let object = self.objects.get(key).await?;
+        self.send_body(&object.bytes).await;
+        Ok(object)
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.admit_read(key).await?;
-        self.objects.get_range(key, range).await
+        let bytes = self.objects.get_range(key, range).await?;
+        self.send_body(&bytes).await;
+        Ok(bytes)
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.admit_request().await;
         self.send_body(&bytes).await;
-        if self.is_full.load(Relaxed) && key.starts_with("data/") {
+        if self.is_read_only.load(Relaxed) || self.is_full.load(Relaxed) && key.starts_with("data/")
+        {
             return Err(StoreError::unavailable("no space left on device"));
         }
         self.objects.put(key, bytes).await
@@ -133,6 +140,9 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         self.admit_request().await;
+        if self.is_read_only.load(Relaxed) {
+            return SwapOutcome::Unknown(StoreError::unavailable("access denied"));
+        }
         self.objects.put_if(key, bytes, expected).await
     }
 
@@ -205,6 +215,7 @@ impl Cluster {
             request_budget: watch::Sender::new(u64::MAX),
             failing_key_part: Mutex::default(),
             is_full: AtomicBool::new(false),
+            is_read_only: AtomicBool::new(false),
             link: Mutex::default(),
             max_spawn_delay_ms: AtomicU64::new(0),
         });
@@ -306,7 +317,11 @@ impl Process {
         self.connection.is_full.store(true, Relaxed);
     }
 
-    pub(super) fn limit_put_rate(&self, bytes_per_second: f64) {
+    pub(super) fn fail_all_puts(&self) {
+        self.connection.is_read_only.store(true, Relaxed);
+    }
+
+    pub(super) fn limit_transfer_rate(&self, bytes_per_second: f64) {
         *self.connection.link.lock() = Some((bytes_per_second, Instant::now()));
     }
 

@@ -5,6 +5,7 @@ mod backup_contents;
 mod backup_copies;
 mod backup_interference;
 mod backup_interruptions;
+mod backup_publication;
 mod collection;
 mod compaction;
 mod fixture;

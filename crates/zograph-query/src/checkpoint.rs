@@ -20,7 +20,8 @@ pub(crate) struct SourceRow(pub(crate) u64, pub(crate) Bytes);
 pub struct Checkpoint {
     /// The rows of the result before the position.
     pub row_count: u64,
-    /// The time that the later rows must use for `datetime()`.
+    /// The time that the later rows must use for `datetime()`. It is 0 if the statement has no such
+    /// call, so that every run gives the same cursor.
     pub(crate) start_time_ms: u64,
     pub(crate) branch_index: usize,
     /// The rows of that branch before the position.

@@ -84,6 +84,8 @@ impl Binder<'_> {
             function.get_result_type(operands.first().map(|operand| &operand.value_type));
         let call =
             Expression::from_operation(Operation::Call(function), operands, value_type, span);
+        self.allocator.has_clock_call |=
+            matches!(function.implementation, crate::function::Implementation::Clock(_));
         if call.is_call("rand") {
             self.random_call = Some(call.clone());
             self.allocator.has_random_call = true;

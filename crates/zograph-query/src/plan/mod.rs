@@ -56,6 +56,7 @@ pub(crate) struct Allocator {
     pub(crate) operator_count: usize,
     pub(crate) has_join: bool,
     pub(crate) has_random_call: bool,
+    pub(crate) has_clock_call: bool,
 }
 
 impl Allocator {

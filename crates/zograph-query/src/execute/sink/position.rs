@@ -163,7 +163,10 @@ impl<'a> CheckpointTracker<'a> {
         let source = self.execution.plan.query.branches[branch_index].source.as_ref()?;
         Some(Checkpoint {
             row_count: self.preceding_row_count.wrapping_add(branch_row_count),
-            start_time_ms: self.execution.state.start_time_ms,
+            start_time_ms: match self.execution.plan.allocator.has_clock_call {
+                true => self.execution.state.start_time_ms,
+                false => 0,
+            },
             branch_index,
             branch_row_count,
             alternative: self.execution.get_alternative(branch_index, source),

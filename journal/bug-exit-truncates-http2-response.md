@@ -16,7 +16,7 @@ shutdown reads on until the client has closed too. Waiting without a limit after
 **Limits.** A slow client that sends nothing for that long cannot be told from one that never reads its idle connection.
 
 **Cost.** A client that does not read its idle connection delays an exit by up to the request timeout if it has just
-received 400 KB or more.
+received 400 KB or more. One that ignores the end of its connection delays it by 11 s, or by 24.5 s if it keeps sending pings.
 
 **Tests.** `http2::exit_delivers_a_response_that_is_still_in_the_send_buffer`, `http2::exit_waits_for_a_client_that_still_sends_frames`,
 `http2::exit_waits_for_a_client_that_has_acknowledged_the_goaway`.

@@ -23,6 +23,7 @@ reads for itself.
 **Test.** `new_servers_under_reads_wait_for_followers_instead_of_loading_the_branch`,
 `the_limit_of_a_cold_start_outlasts_its_congestion_and_then_reaches_the_demand`.
 
-**Open.** The fix is partial. Beside other work on the same cores, commits still timed out in one of two runs, with 10 takeovers and 92 servers
-reading for themselves. A server still does that once no committer has answered it for 10 s. Why the first committer falls behind is not
-isolated. `test_commits_continue_after_restart_of_all_servers_under_reads` remains an expected failure.
+**Open.** The change does not fix the stall on real processes, and may worsen it. With 1,300 reads a second, the slowest commit took 6.4, 10.4, 16.1
+and 31 s in four runs, against 2.1 and 4.5 s in two runs of a build without it. The runs of 10.4 and 31 s shared the machine with other work, and the builds
+differ in other fixes too. Reads were refused for 20 to 30 s. Fewer servers read blocks themselves in three of the runs (9 to 33, against 70 and 100). The
+cause is not isolated. `test_commits_continue_after_restart_of_all_servers_under_reads` remains an expected failure.

@@ -144,3 +144,10 @@ def test_a_pause_of_a_non_blocking_file_is_not_its_end(client, content):
         with pytest.raises(TypeError, match="blocking mode"):
             client.load({"T": reader})
     assert list_values(client) == []
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
+def test_an_empty_array_does_not_convert_the_lists_of_other_rows(client):
+    create_table(client, "float64[]")
+    with pytest.raises(zograph.InvalidRequestError):
+        client.load({"T": build_frame([np.array([]), [True, False]])})

@@ -57,6 +57,8 @@ def test_a_utc_offset_keeps_its_seconds(client, offset_s):
         ("int64", [pd.Period("2020"), pd.Period("2021")]),
         ("bytes", [b"a", "YQ=="]),
         ("float64[]", [np.array([1.5]), [True]]),
+        ("float64[]", [np.array([]), [True, False]]),
+        ("float64[]", [np.array([np.nan, 1.5]), [True]]),
         ("timestamp[]", [[BERLIN_TIME], [NAIVE_TIME]]),
     ],
     ids=repr,
@@ -144,10 +146,3 @@ def test_a_pause_of_a_non_blocking_file_is_not_its_end(client, content):
         with pytest.raises(TypeError, match="blocking mode"):
             client.load({"T": reader})
     assert list_values(client) == []
-
-
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True)
-def test_an_empty_array_does_not_convert_the_lists_of_other_rows(client):
-    create_table(client, "float64[]")
-    with pytest.raises(zograph.InvalidRequestError):
-        client.load({"T": build_frame([np.array([]), [True, False]])})

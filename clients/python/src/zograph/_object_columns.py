@@ -38,8 +38,9 @@ def _find_type_group(value_type: type) -> tuple[type, ...]:
 
 def _list_elements(lists: list[Any]) -> Iterator[Any]:
     for items in lists:
-        # One element stands for a NumPy array of one type.
-        yield from items[:1] if isinstance(items, np.ndarray) and items.dtype != object else items
+        # pyarrow infers from the `dtype` of a NumPy array, even if it is empty or starts with NaN.
+        is_typed_array = isinstance(items, np.ndarray) and items.dtype != object
+        yield from np.zeros(1, items.dtype) if is_typed_array else items
 
 
 def _is_midnight(value: Any) -> bool:

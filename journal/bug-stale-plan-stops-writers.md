@@ -9,8 +9,4 @@ the same result. A load tries up to ten times.
 
 **Fix.** Later commits cannot make a plan current again, so such a refusal depends only on its write ID.
 
-**Still open.** The commit that does succeed still stops the writers of its tables while it corrects the files that they have changed.
-Beside 100 to 150 replaced files a second that took 4 to 7 s, on an overloaded machine. Beside 16 indexers that never pause, the test of this issue did not end within 280 s.
-Only removing those files from the import's runs would avoid it.
-
 **Test.** `a_slow_write_that_needs_a_new_plan_delays_no_write_to_what_it_has_read`.

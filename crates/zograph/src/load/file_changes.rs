@@ -160,6 +160,7 @@ impl Reconciler<'_> {
             return Ok(());
         }
 
+        self.count_changes(compared_rows.len()).await?;
         let checked = self.view_checked_rows(schema.get_primary_tree());
         let keys = Vec::from_iter(compared_rows.iter().map(|(_, change, ..)| &*change.key));
         let old_values = checked.ok_or_else(request_catch_up)?.get_entries(&keys).await?;

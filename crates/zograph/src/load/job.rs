@@ -226,6 +226,7 @@ impl LoadWrite {
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
                 let (change_count, _) =
                     Reconciler::new(&mut plan, &latest, &schema, site).apply_changes().await?;
+                plan.remove_kept_edges(&latest, &context.namer).await?;
                 checked = latest;
                 if change_count < CAUGHT_UP_CHANGE_COUNT {
                     break;

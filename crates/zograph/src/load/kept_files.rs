@@ -1,19 +1,21 @@
 //! Corrects an import for the files that other commits change while it runs.
 //!
 //! A commit that imports or deletes a file is newer than the index, so the import withdraws its own
-//! rows of that file: it writes the current rows above them.
+//! rows of that file: it writes the current rows above them. Each further change of the file needs
+//! another such correction, so the loading process also removes the file's edges from the runs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently};
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{Entry, FileNamer, KeyRange, Run, RunWriter, ScanOptions, Scanner, TreeId};
 
 use super::KeptFiles;
-use super::plan::{TableMode, TablePlan};
+use super::plan::{LoadPlan, TableMode, TablePlan};
 use super::reconcile::Reconciler;
 use super::scip::is_prunable;
 use super::view::TreeView;
@@ -22,6 +24,9 @@ use super::view::TreeView;
 const MAX_LISTED_BYTES: usize = 256 << 10;
 /// The files whose rows are read at once.
 pub(super) const FILE_GROUP_LENGTH: usize = 64;
+
+/// The correction of one row takes about as long as copying this many rows into a new run.
+const COPIED_ROWS_PER_CORRECTION: u64 = 16;
 
 /// The files that an import writes or deletes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +42,9 @@ pub(super) struct ImportScope {
     pub(super) guarded_keys: BTreeSet<Bytes>,
     /// Whether the index is as small as those that are ordinary commits.
     pub(super) is_small: bool,
+    /// The rows that were corrected since the edges of kept files were last removed.
+    #[serde(skip)]
+    corrected_row_count: u64,
 }
 
 impl ImportScope {
@@ -52,6 +60,7 @@ impl ImportScope {
             pruned_repository,
             guarded_keys: BTreeSet::new(),
             is_small: false,
+            corrected_row_count: 0,
         }
     }
 
@@ -101,6 +110,79 @@ pub(super) struct ImportedRow {
     pub(super) current: Option<Bytes>,
 }
 
+impl LoadPlan {
+    /// Rewrites the runs of an import without the edges of kept files, once their corrections have
+    /// cost as much as that.
+    pub(super) async fn remove_kept_edges(
+        &mut self,
+        snapshot: &Snapshot,
+        namer: &FileNamer,
+    ) -> Result<()> {
+        let Some(scope) = &mut self.import else { return Ok(()) };
+        let mut trees = Vec::new();
+        for TablePlan { schema, mode, .. } in self.tables.values() {
+            if *mode == TableMode::Imported && schema.is_edge() {
+                trees.extend(schema.list_trees().into_iter().map(|tree| (schema.clone(), tree)));
+            }
+        }
+        let runs = trees.iter().filter_map(|(_, tree)| self.loaded_runs.get(tree));
+        if scope.corrected_row_count * COPIED_ROWS_PER_CORRECTION <= runs.map(Run::row_count).sum()
+        {
+            return Ok(());
+        }
+        scope.corrected_row_count = 0;
+        let (kept_keys, mut tasks) = (Arc::new(scope.kept_keys.clone()), Vec::new());
+        for (table, tree) in trees {
+            let options = ScanOptions {
+                include_tombstones: true,
+                bypass_cache: true,
+                limit_hint: Some(usize::MAX),
+                ..ScanOptions::default()
+            };
+            // All corrections of these trees belong to kept files.
+            let scanner = self.view_runs(snapshot, tree).scan(KeyRange::all(), options);
+            let writer = snapshot.tables().create_writer(namer);
+            let copy = copy_imported_edges(table, tree, kept_keys.clone(), scanner, writer);
+            tasks.push((tree, snapshot.tables().store().runtime().spawn(copy)));
+        }
+        for (tree, task) in tasks {
+            let (run, removed_count) = task.await?;
+            self.identical_row_count = self.identical_row_count.saturating_sub(removed_count);
+            self.patch_runs.remove(&tree);
+            self.loaded_runs.remove(&tree);
+            self.loaded_runs.extend(run.map(|run| (tree, run)));
+        }
+        Ok(())
+    }
+}
+
+/// Copies the entries of `tree`, a tree of `table`, except those of the files `kept_keys`. Also
+/// returns how many rows, other than deletions, it has omitted from a primary tree.
+async fn copy_imported_edges(
+    table: Arc<TableSchema>,
+    tree: TreeId,
+    kept_keys: Arc<BTreeSet<Bytes>>,
+    mut scanner: Scanner,
+    mut writer: RunWriter,
+) -> Result<(Option<Run>, u64)> {
+    let is_primary = tree == table.get_primary_tree();
+    let direction = if is_primary { Direction::Outgoing } else { Direction::Incoming };
+    let index = table.indexes.iter().find(|index| index.tree == tree);
+    let (order, mut removed_count) = (index.map_or(SortOrder::Key(direction), SortOrder::Index), 0);
+    while let Some(Entry { key, value, .. }) = scanner.next().await? {
+        // Every table of the code graph has its file in its key.
+        let file = table.extract_owner_key(&order.to_primary_key(&table, &key)?, &[])?;
+        if file.is_some_and(|file| kept_keys.contains(&file)) {
+            removed_count += u64::from(is_primary && value.is_some());
+        } else {
+            writer.push(&key, value.as_deref(), 0)?;
+            writer.wait_for_uploads().await?;
+        }
+        tokio::task::consume_budget().await;
+    }
+    Ok((writer.finish().await?, removed_count))
+}
+
 impl Reconciler<'_> {
     /// Withdraws the import's rows of the files `keys`, except its deletions of edges whose
     /// endpoints it deletes too.
@@ -122,6 +204,9 @@ impl Reconciler<'_> {
             {
                 let rows = self.read_imported_rows(&table, keys).await?;
                 self.count_changes(rows.len()).await?;
+                if let Some(scope) = &mut self.plan.import {
+                    scope.corrected_row_count += rows.len() as u64;
+                }
                 let is_left_deleted = |index: usize| {
                     let (row, reconciler, table) = (&rows[index], &*self, &table);
                     async move {

@@ -30,6 +30,8 @@ use super::view::TreeView;
 const PAGE_LENGTH: usize = 4_096;
 /// The most changed rows that the committer reads for one load.
 const MAX_COMMITTER_CHANGE_COUNT: usize = 100_000;
+/// An import needs no lookup for most changes of its tables, so this many count as one.
+const CLASSIFIED_ROWS_PER_CHANGE: usize = 16;
 /// The loading process uploads its corrections whenever they have this size.
 const MAX_PATCH_BYTES: usize = 16 << 20;
 /// More runs of corrections in one tree are merged.
@@ -219,7 +221,12 @@ impl<'a> Reconciler<'a> {
         if has_lost_tombstones && matches!(self.site, Site::Committer(_)) {
             return Err(request_catch_up());
         }
-        while let Some(changes) = self.read_page(&mut scanner).await? {
+        let divisor =
+            if table.mode == TableMode::Imported { CLASSIFIED_ROWS_PER_CHANGE } else { 1 };
+        while let changes = scanner.next_batch(PAGE_LENGTH).await?
+            && !changes.is_empty()
+        {
+            self.count_changes(changes.len().div_ceil(divisor)).await?;
             self.check_page(table, changes).await?;
         }
         // A replacement or a compaction removed rows without a trace, so only a diff finds them.

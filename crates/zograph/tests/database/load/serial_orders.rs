@@ -596,3 +596,18 @@ async fn unchanged_since_holds_for_an_empty_table_after_an_adopting_merge() {
     assert_eq!(check_guard("Empty").await, Ok(()));
     assert_eq!(check_guard("Emptied").await, Err(ErrorCode::Conflict));
 }
+
+/// Otherwise its commit would correct them again after each import of that file.
+#[tokio::test(start_paused = true)]
+async fn a_large_import_does_not_write_the_edges_of_kept_files() {
+    let harness = create_harness(&list_code_setup()).await;
+    let steps = [create_import_step("a.py", 5, json!({"file_values": {"generation": 6}}))];
+    let response = run_load_beside(&harness, create_large_import(), &steps).await.unwrap();
+    assert_eq!(response.kept.kept_files, ["repo/a.py"]);
+    let mut rows = harness.dump(BRANCH, None).await.into_values();
+    let edge = rows.find(|row| row["from"] == "repo/a.py").unwrap();
+    let key = json!({"from": edge["from"], "to": edge["to"], "ordinal": 0});
+    let guard = json!({"table": "References", "key": key, "unchanged_since": response.version - 1});
+    let request = json!({"branch": BRANCH, "preconditions": [guard], "mutations": []});
+    harness.database.commit(parse(request)).await.unwrap();
+}

@@ -1,6 +1,7 @@
 //! Evaluation of the guards of a write.
 
 use zograph_commit::{CATALOG_TREE, ErrorCode, Result, Transaction};
+use zograph_table::Cell;
 
 use crate::{
     Graph, Precondition, Record, TableSchema, Value, create_row_error, encode_key_value,
@@ -84,10 +85,16 @@ impl Graph<'_> {
         version: u64,
     ) -> Result<Option<String>> {
         let (snapshot, tree) = (self.transaction.snapshot(), table.get_primary_tree());
-        if self.transaction.get_change_version(tree, key).await? > version
-            && (snapshot.get(tree, key).await?.is_some()
-                || table.read_purged_version(snapshot).await? > version)
-        {
+        let mut change_version = self.transaction.get_change_version(tree, key).await?;
+        if change_version > version {
+            change_version = match snapshot.get(tree, key).await? {
+                Some(Cell { version, value }) => {
+                    table.read_row_version(snapshot, key, version, value.is_some()).await?
+                }
+                None => table.read_purged_version(snapshot).await?,
+            };
+        }
+        if change_version > version {
             return Ok(Some(format!("has changed since version {version}")));
         } else if let Some(name) = table.find_reused_name(snapshot, version).await? {
             return Ok(Some(format!("has changed since version {version}: {name} was replaced")));

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Node, NodeOptions, Result, Snapshot, Transaction};
-use zograph_graph::{Graph, Schema, Spill, TableId, check_expected_version};
+use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableId, check_expected_version};
 use zograph_query::{Environment, Limits};
 use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
@@ -54,13 +54,16 @@ pub(super) struct PreparedUpdate {
     /// The scanned table, if the statement can run again on some of its rows. In other tables, it
     /// only deletes the edges and owned rows of those.
     row_local_table: Option<TableId>,
+    /// The statement has `DETACH DELETE`.
+    is_detaching: bool,
     table_names: Vec<String>,
     counts: RowCounts,
     result: Bytes,
     /// For each element of `reads`, the exact ranges if they are narrower.
     exact_reads: Vec<Option<Run>>,
-    /// The primary keys for which `runs` only repeat a concurrent commit, newest run first.
-    restored_keys: Vec<Run>,
+    /// Commits have changed edges or owned rows that the job has read. It catches up on all changes
+    /// of their tables.
+    has_changed_dependents: bool,
     /// The changed rows that the commit may handle.
     max_change_count: usize,
 }
@@ -119,6 +122,7 @@ impl PreparedUpdate {
         let mut update = Self {
             result: encode_result(&convert_output(output, request.typed_results))?,
             row_local_table,
+            is_detaching: bound.statement.is_detaching(),
             runs: writes.runs,
             reads: Vec::new(),
             counts: RowCounts::default(),
@@ -127,12 +131,10 @@ impl PreparedUpdate {
             start_time_ms,
             table_names,
             exact_reads: Vec::new(),
-            restored_keys: Vec::new(),
+            has_changed_dependents: false,
             max_change_count: FIRST_MAX_CHANGE_COUNT,
         };
-        let own_table = update.row_local_table.and_then(|id| schema.find_table_by_id(id));
-        let own_trees = own_table.map(|table| table.list_trees()).unwrap_or_default();
-        update.add_reads(&job, writes.reads, &own_trees).await?;
+        update.add_reads(&job, writes.reads, &schema).await?;
         for table in schema.list_tables() {
             let layers = update.list_layers(table.get_primary_tree());
             let options = ScanOptions {
@@ -148,6 +150,16 @@ impl PreparedUpdate {
             }
         }
         Ok(update)
+    }
+
+    /// Lists the trees whose changed rows the job catches up on, so that its reads of them need no
+    /// validation.
+    fn list_caught_up_trees(&self, schema: &Schema) -> Vec<TreeId> {
+        let table = self.row_local_table.and_then(|id| schema.find_table_by_id(id));
+        let steps = table.map(|table| self.list_steps(table, schema)).unwrap_or_default();
+        let trees = steps.into_iter().flat_map(|(_, table)| table.list_trees());
+        // A marker changes only with its row.
+        trees.chain([REWRITTEN_ROW_TREE]).collect()
     }
 
     /// Returns the runs of `tree`, newest first.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zograph_commit::{Result, Snapshot, Transaction};
-use zograph_graph::{Graph, Spill, TableSchema};
+use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableSchema, run_sorted_lookups};
 use zograph_query::{Environment, Limits};
-use zograph_table::{Cell, Entry, Layer};
+use zograph_table::{Cell, Entry};
 
-use super::dependents::convert_limit_error;
+use super::dependents::{convert_limit_error, list_dependent_tables};
 use super::{Bounds, PreparedUpdate, create_conflict_error};
 use crate::query::ENGINE;
 use crate::query::changed_rows::{
@@ -22,7 +22,42 @@ use crate::write::WriteJob;
 /// The changed rows on which a job runs the statement at once.
 const PAGE_ROW_COUNT: usize = 4_096;
 
+/// One pass of a catch-up over the changed rows of one table.
+#[derive(Clone, Copy)]
+pub(super) enum Step {
+    /// Undoes what the job has done to edges or owned rows.
+    UndoDependents,
+    /// Runs the statement again on rows of its own table.
+    RunStatement,
+    /// Deletes the edges or owned rows whose nodes the job deletes.
+    DeleteDependents,
+}
+
+/// What the runs of the job have for a changed row.
+pub(super) struct PreparedRow {
+    pub(super) value: Option<Bytes>,
+    /// It only repeats an earlier concurrent commit.
+    is_rewritten: bool,
+}
+
 impl PreparedUpdate {
+    /// Lists the steps of a catch-up of the statement that scans `table`. The edges of an owned node
+    /// are current whenever a step restores or deletes that node.
+    pub(super) fn list_steps<'s>(
+        &self,
+        table: &'s TableSchema,
+        schema: &'s Schema,
+    ) -> Vec<(Step, &'s TableSchema)> {
+        let mut steps = vec![(Step::RunStatement, table)];
+        if self.has_changed_dependents {
+            for dependent in list_dependent_tables(schema, table) {
+                steps.insert(0, (Step::UndoDependents, dependent));
+                steps.push((Step::DeleteDependents, dependent));
+            }
+        }
+        steps
+    }
+
     /// Makes the effects those of the statement at `snapshot`, or fails with a conflict.
     pub(super) async fn advance_to(
         mut self,
@@ -33,7 +68,13 @@ impl PreparedUpdate {
         let mut transaction = Transaction::new(snapshot.clone());
         let graph = Graph::open(&mut transaction).await?;
         let schema = Arc::clone(graph.schema());
-        self.validate_reads(graph.transaction(), &schema, usize::MAX).await?;
+        match self.validate_reads(graph.transaction(), &schema, usize::MAX).await {
+            Err(error) if error.needs_new_plan() && self.row_local_table.is_some() => {
+                self.has_changed_dependents = true;
+                self.validate_reads(graph.transaction(), &schema, usize::MAX).await?;
+            }
+            result => result?,
+        }
         // `self.reads` has these already.
         graph.transaction().take_read_ranges(1);
         if let Some(table) = self.row_local_table.and_then(|id| schema.find_table_by_id(id)) {
@@ -50,36 +91,32 @@ impl PreparedUpdate {
         mut graph: Graph<'_>,
         mut spill: Spill,
     ) -> Result<()> {
-        let (tree, tables) = (table.get_primary_tree(), job.base().tables());
-        let whole_tree = (tree, &[Bounds::default()][..]);
-        let mut scanner = self.scan_changes(graph.transaction(), graph.schema(), whole_tree)?;
+        let (schema, tables, mut row_count) = (Arc::clone(graph.schema()), job.base().tables(), 0);
         spill.add_earlier_runs(&mut graph, &self.runs);
-        let (layers, mut restored_keys, mut row_count) =
-            (self.list_layers(tree), tables.create_writer(job.namer()), 0);
-        while let Some(remainder) = &mut scanner {
-            let (changes, is_last) =
-                read_changes(remainder, PAGE_ROW_COUNT, graph.transaction()).await?;
-            scanner.take_if(|_| is_last);
-            for batch in split_changes(&changes, &layers, tables).await? {
-                let cells = read_cells(batch, &layers, graph.transaction()).await?;
-                let seed = tables.store().runtime().generate_u64();
-                let are_restored = self.apply_again(table, batch, cells, &mut graph, seed).await?;
-                for (entry, is_restored) in batch.iter().zip(are_restored) {
-                    restored_keys.push(&entry.key, is_restored.then_some(&[][..]), 0)?;
+        for (step, table) in self.list_steps(table, &schema) {
+            let tree = table.get_primary_tree();
+            let (whole_tree, layers) = ((tree, &[Bounds::default()][..]), self.list_layers(tree));
+            let mut scanner = self.scan_changes(graph.transaction(), &schema, whole_tree)?;
+            while let Some(remainder) = &mut scanner {
+                let (changes, is_last) =
+                    read_changes(remainder, PAGE_ROW_COUNT, graph.transaction()).await?;
+                scanner.take_if(|_| is_last);
+                for batch in split_changes(&changes, &layers, tables).await? {
+                    let cells = read_cells(batch, &layers, graph.transaction()).await?;
+                    let seed = tables.store().runtime().generate_u64();
+                    self.run_step((step, table), batch, cells, &mut graph, seed).await?;
+                    spill.store_if_full(&mut graph).await?;
+                    spill.collect_reads(graph.transaction());
+                    tokio::task::yield_now().await;
                 }
-                spill.store_if_full(&mut graph).await?;
-                spill.collect_reads(graph.transaction());
-                tokio::task::yield_now().await;
+                row_count += changes.len() as u64;
+                job.set_progress("catching up", row_count, None);
             }
-            restored_keys.wait_for_uploads().await?;
-            row_count += changes.len() as u64;
-            job.set_progress("catching up", row_count, None);
         }
         let (writes, table_names) = spill.finish(graph).await?;
-        self.restored_keys.splice(..0, restored_keys.finish().await?);
         self.runs = writes.runs;
         self.table_names.extend(table_names);
-        self.add_reads(job, writes.reads, &table.list_trees()).await
+        self.add_reads(job, writes.reads, &schema).await
     }
 
     /// Catches up in the committer's transaction, or fails with a conflict if too much has changed.
@@ -88,33 +125,81 @@ impl PreparedUpdate {
         table: &TableSchema,
         graph: &mut Graph<'_>,
     ) -> Result<()> {
-        let (tree, transaction) = (table.get_primary_tree(), graph.transaction());
-        let whole_tree = (tree, &[Bounds::default()][..]);
-        let Some(mut scanner) = self.scan_changes(transaction, graph.schema(), whole_tree)? else {
-            return Ok(());
-        };
-        let (changes, is_complete) =
-            read_changes(&mut scanner, self.max_change_count, transaction).await?;
-        if !is_complete {
-            return Err(create_conflict_error(graph.schema(), tree));
-        }
-        let _memory =
-            transaction.hold_memory(4 * changes.iter().map(measure_entry).sum::<usize>())?;
-        let (layers, tables) = (self.list_layers(tree), transaction.snapshot().tables().clone());
-        let (seed, mut cell_bytes) = (transaction.get_seed(), 0);
-        for (index, batch) in (0..).zip(split_changes(&changes, &layers, &tables).await?) {
-            let cells = read_cells(batch, &layers, graph.transaction()).await?;
-            cell_bytes += measure_cells(&cells);
-            if cell_bytes > compute_max_change_bytes(&tables) {
-                return Err(create_conflict_error(graph.schema(), tree));
+        let schema = Arc::clone(graph.schema());
+        for (step, table) in self.list_steps(table, &schema) {
+            let (tree, transaction) = (table.get_primary_tree(), graph.transaction());
+            let whole_tree = (tree, &[Bounds::default()][..]);
+            let Some(mut scanner) = self.scan_changes(transaction, &schema, whole_tree)? else {
+                continue;
+            };
+            let (changes, is_complete) =
+                read_changes(&mut scanner, self.max_change_count, transaction).await?;
+            if !is_complete {
+                return Err(create_conflict_error(&schema, tree));
             }
-            self.apply_again(table, batch, cells, graph, seed.wrapping_add(index)).await?;
+            let _memory =
+                transaction.hold_memory(4 * changes.iter().map(measure_entry).sum::<usize>())?;
+            let (layers, tables) =
+                (self.list_layers(tree), transaction.snapshot().tables().clone());
+            let (seed, mut cell_bytes) = (transaction.get_seed(), 0);
+            for (index, batch) in (0..).zip(split_changes(&changes, &layers, &tables).await?) {
+                let cells = read_cells(batch, &layers, graph.transaction()).await?;
+                cell_bytes += measure_cells(&cells);
+                if cell_bytes > compute_max_change_bytes(&tables) {
+                    return Err(create_conflict_error(&schema, tree));
+                }
+                self.run_step((step, table), batch, cells, graph, seed.wrapping_add(index)).await?;
+            }
         }
         Ok(())
     }
 
+    /// Runs `step` on the changed `rows` of `table`, for which the runs have `cells`.
+    async fn run_step(
+        &mut self,
+        (step, table): (Step, &TableSchema),
+        rows: &[Entry],
+        cells: Vec<Option<Cell>>,
+        graph: &mut Graph<'_>,
+        seed: u64,
+    ) -> Result<()> {
+        let result = match step {
+            Step::UndoDependents => Box::pin(self.undo_dependents(table, rows, cells, graph)).await,
+            Step::RunStatement => return self.apply_again(table, rows, cells, graph, seed).await,
+            Step::DeleteDependents => {
+                Box::pin(self.delete_changed_dependents(table, rows, graph)).await
+            }
+        };
+        let result = result.and_then(|()| graph.transaction().check_size());
+        convert_limit_error(result, graph.schema(), table)
+    }
+
+    /// Subtracts the `cells` that the runs have for the changed `rows` of `table` from the counts.
+    pub(super) async fn withdraw_rows(
+        &mut self,
+        table: &TableSchema,
+        rows: &[Entry],
+        cells: Vec<Option<Cell>>,
+        transaction: &Transaction,
+    ) -> Result<Vec<Option<PreparedRow>>> {
+        let (layers, cells) = (&self.list_layers(REWRITTEN_ROW_TREE), &cells);
+        let read_row = |index: usize| async move {
+            let Some(cell) = &cells[index] else { return Ok(None) };
+            transaction.yield_if_due(1).await;
+            let is_rewritten = table
+                .is_row_rewritten(transaction.snapshot(), layers, &rows[index].key, cell)
+                .await?;
+            Ok(Some(PreparedRow { value: cell.value.clone(), is_rewritten }))
+        };
+        let prepared_rows = run_sorted_lookups(rows.len(), read_row).await?;
+        for row in prepared_rows.iter().flatten() {
+            *self.counts.select_count(row.value.as_deref()) -= u64::from(!row.is_rewritten);
+        }
+        Ok(prepared_rows)
+    }
+
     /// Undoes the `prepared_cells` of the changed `rows`, and applies the statement to their present
-    /// values. Returns for each row whether the undo is all that was written.
+    /// values.
     async fn apply_again(
         &mut self,
         table: &TableSchema,
@@ -122,65 +207,58 @@ impl PreparedUpdate {
         prepared_cells: Vec<Option<Cell>>,
         graph: &mut Graph<'_>,
         seed: u64,
-    ) -> Result<Vec<bool>> {
-        let layers: Vec<_> = self.restored_keys.iter().cloned().map(Layer::Run).collect();
-        let markers = read_cells(rows, &layers, graph.transaction()).await?;
-        let (scratch, is_detaching) = self.run_on_rows(table, rows, graph, seed).await?;
-        let (mut are_restored, mut kept_nodes) = (Vec::new(), Vec::new());
-        for ((Entry { key, value, .. }, prepared), marker) in
-            rows.iter().zip(prepared_cells).zip(markers)
-        {
+    ) -> Result<()> {
+        let prepared_rows =
+            self.withdraw_rows(table, rows, prepared_cells, graph.transaction()).await?;
+        let (scratch, mut kept_nodes) =
+            (self.run_on_rows(table, rows, graph, seed).await?, Vec::new());
+        for (Entry { key, value, version }, prepared) in rows.iter().zip(prepared_rows) {
             graph.transaction().yield_if_due(4).await;
-            if let Some(cell) = &prepared {
-                let was_counted = marker.is_none_or(|marker| marker.value.is_none());
-                *self.counts.select_count(cell.value.as_deref()) -= u64::from(was_counted);
-                write_row(
-                    table,
-                    graph.transaction_mut(),
-                    key,
-                    cell.value.as_deref(),
-                    value.clone(),
-                )?;
-            }
             let new_value = scratch.get(table.get_primary_tree(), key).await?;
             // A row that the statement has written with equal values counts too. It has a new buffer.
             let get_buffer = |value: &Option<Bytes>| value.as_deref().map(std::ptr::from_ref);
             let is_written = get_buffer(&new_value) != get_buffer(value);
-            let was_deleted = prepared.as_ref().is_some_and(|cell| cell.value.is_none());
-            if was_deleted && new_value.is_some() && !table.is_edge() {
-                kept_nodes.push(key);
+            if let Some(prepared) = prepared {
+                let (transaction, job_value) = (graph.transaction_mut(), prepared.value.as_deref());
+                if is_written {
+                    table.write_unchecked_row(transaction, key, job_value, value.clone())?;
+                    table.clear_rewrite_marker(transaction, key).await?;
+                } else {
+                    let current = Cell { version: *version, value: value.clone() };
+                    table.rewrite_row(transaction, key, job_value, current).await?;
+                }
+                if job_value.is_none() && new_value.is_some() && !table.is_edge() {
+                    kept_nodes.push(key);
+                }
             }
             if is_written {
                 *self.counts.select_count(new_value.as_deref()) += 1;
                 graph.replace_entry(table, key.clone(), value.as_deref(), new_value)?;
             }
-            are_restored.push(prepared.is_some() && !is_written);
         }
         let schema = Arc::clone(graph.schema());
         let update_dependents = async {
             self.delete_dependents(table, scratch, graph).await?;
-            self.restore_dependents(table, &kept_nodes, is_detaching, graph).await?;
+            self.restore_dependents(table, &kept_nodes, graph).await?;
             graph.transaction().check_size()
         };
-        convert_limit_error(Box::pin(update_dependents).await, &schema, table)?;
-        Ok(are_restored)
+        convert_limit_error(Box::pin(update_dependents).await, &schema, table)
     }
 
-    /// Runs the statement in a transaction in which `rows` are all the rows of `table`. Also returns
-    /// whether it has `DETACH DELETE`.
+    /// Runs the statement in a transaction in which `rows` are all the rows of `table`.
     async fn run_on_rows(
         &self,
         table: &TableSchema,
         rows: &[Entry],
         graph: &Graph<'_>,
         seed: u64,
-    ) -> Result<(Transaction, bool)> {
+    ) -> Result<Transaction> {
         let (transaction, own_trees) = (graph.transaction(), table.list_trees());
         let mut scratch = Transaction::new(transaction.snapshot().clone());
         own_trees.iter().for_each(|&tree| scratch.replace_tree(tree, Vec::new()));
         for Entry { key, value, .. } in rows.iter().filter(|row| row.value.is_some()) {
             transaction.yield_if_due(4).await;
-            write_row(table, &mut scratch, key, None, value.clone())?;
+            table.write_unchecked_row(&mut scratch, key, None, value.clone())?;
         }
         let request = decode_statement(&self.statement)?;
         let tables = transaction.snapshot().tables();
@@ -200,20 +278,6 @@ impl PreparedUpdate {
         for (tree, range) in reads.filter(|(tree, _)| !own_trees.contains(tree)) {
             transaction.watch_range(tree, range);
         }
-        Ok((scratch, bound.statement.is_detaching()))
+        Ok(scratch)
     }
-}
-
-/// Replaces `previous` by `value` in all trees of `table`, without any check or count.
-pub(super) fn write_row(
-    table: &TableSchema,
-    transaction: &mut Transaction,
-    key: &Bytes,
-    previous: Option<&[u8]>,
-    value: Option<Bytes>,
-) -> Result<()> {
-    table.visit_tree_writes(key.clone(), previous, value, |tree, key, value| match value {
-        Some(value) => transaction.put(tree, key, value),
-        None => transaction.delete(tree, key),
-    })
 }

@@ -47,13 +47,14 @@ fn is_in_bounds(bounds: &[Bounds], key: &Bytes) -> bool {
 }
 
 impl PreparedUpdate {
-    /// Adds `reads`, whose ranges are sorted and disjoint. Those of `ignored_trees` need no check.
+    /// Adds `reads`, whose ranges are sorted and disjoint.
     pub(super) async fn add_reads(
         &mut self,
         job: &Job,
         reads: BTreeMap<TreeId, Vec<KeyRange>>,
-        ignored_trees: &[TreeId],
+        schema: &Schema,
     ) -> Result<()> {
+        let ignored_trees = self.list_caught_up_trees(schema);
         for (tree, ranges) in reads.into_iter().filter(|(tree, _)| !ignored_trees.contains(tree)) {
             let group_length = ranges.len().div_ceil(MAX_BOUNDS_COUNT).max(1);
             let join_group = |it: &[KeyRange]| (it[0].start.clone(), it[it.len() - 1].end.clone());
@@ -101,9 +102,12 @@ impl PreparedUpdate {
         schema: &Schema,
         max_lookup_count: usize,
     ) -> Result<()> {
-        let mut lookup_count = 0;
+        let (mut lookup_count, ignored_trees) = (0, self.list_caught_up_trees(schema));
         // The reads include that of the schema.
         for ((tree, bounds), run) in self.reads.iter().zip(&self.exact_reads) {
+            if ignored_trees.contains(tree) {
+                continue;
+            }
             let layers = Vec::from_iter(run.clone().map(Layer::Run));
             let mut scanner = self.scan_changes(transaction, schema, (*tree, bounds))?;
             while let Some(remainder) = &mut scanner {

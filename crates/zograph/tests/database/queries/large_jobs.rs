@@ -308,7 +308,6 @@ async fn a_job_without_detach_keeps_an_edge_whose_owner_no_longer_matches() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "expected that the job lands")]
 async fn a_job_lands_while_the_edges_that_it_deletes_change() {
     let [database, writer] = open_two_processes(400).await;
     let create_write =
@@ -316,6 +315,82 @@ async fn a_job_lands_while_the_edges_that_it_deletes_change() {
     let text = "MATCH (n:N) WHERE n.v < 3 DETACH DELETE n";
     let outcome = run_beside_writes([&database, &writer], text, create_write).await;
     assert!(outcome.is_ok(), "expected that the job lands: {outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_catches_up_with_created_moved_and_deleted_dependents() {
+    for first_step in 0..7 {
+        let [database, writer] = open_two_processes(400).await;
+        run_script(&writer, DEPENDENT_ROWS).await;
+        run_script(&writer, "ALTER TABLE E ADD w INT64; CREATE INDEX ON E(w);").await;
+        let text = "MATCH (n:N) WHERE n.v < 3 DETACH DELETE n";
+        let create_write = |step: usize| match (first_step + step) % 7 {
+            0 => {
+                format!("MATCH (a:N) MATCH (b:N {{id: (a.id + {step}) % 400}}) MERGE (a)-[:E]->(b)")
+            }
+            1 => format!(
+                "MATCH (p:Part) WHERE p.id % 3 > 0
+                 MATCH (n:N {{id: (p.n + p.id + {step}) % 400}}) SET p.n = n.id"
+            ),
+            2 => format!("MATCH (n:N) SET n.v = (n.v + n.id / 3 + {step}) % 10"),
+            3 => format!("MATCH (a)-[e:E]->() WHERE a.id % 9 > 0 SET e.w = a.id + {step}"),
+            4 => format!(
+                "MATCH (a)-[j:Joins]->() WHERE a.id % 2 = 0
+                 MATCH (n:N {{id: (a.id + {step}) % 400}}) SET j.n = n.id"
+            ),
+            5 => format!(
+                "MATCH (p:Part) WHERE (p.id + {step}) % 11 = 0 DETACH DELETE p WITH count(*) AS c
+                 MATCH (a)-[e:E]->() WHERE (a.id + {step}) % 7 = 0 DELETE e"
+            ),
+            _ => format!(
+                "MATCH (a:Part) WHERE a.id < 200 MATCH (:N {{id: a.id}})
+                 CREATE (a)-[:Joins]->(:Part {{id: a.id + 1000 * ({step} + 1), n: a.id}})"
+            ),
+        };
+        let response = run_beside_writes([&database, &writer], text, create_write).await.unwrap();
+        compare_with_commit(&Harness { database }, text, response.version - 1, Ok(response)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_without_detach_is_refused_for_a_concurrent_edge() {
+    let [database, writer] = open_two_processes(400).await;
+    let (text, create_edge) =
+        ("MATCH (n:N {v: 0}) DELETE n", "MATCH (a:N {id: 0}), (b:N {id: 1}) CREATE (a)-[:E]->(b)");
+    let write = async {
+        while writer.list_jobs(parse(json!({}))).await.unwrap().jobs.is_empty() {}
+        get_rows(&writer, create_edge).await;
+    };
+    let error = tokio::join!(run_statement(&database, "main", text, true), write).0.unwrap_err();
+    assert_eq!(error.code, zograph::ErrorCode::ConstraintViolation, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_no_longer_matches_a_job_stays_unchanged_for_guards() {
+    // The job itself catches up with the larger count, and otherwise its commit alone.
+    for row_count in [100, 6_000] {
+        let cluster = Cluster::new(1);
+        let writer = cluster.open_database().await;
+        run_script(&writer, SCHEMA).await;
+        add_rows(&writer, row_count, row_count, "CREATE (:N {id: i, v: 0})").await;
+        let change_rows = run_statement(&writer, "main", "MATCH (n:N) SET n.v = n.id", false);
+        let text = "MATCH (n:N {v: 0}) SET n.s = 'matched'";
+        let (response, change) = run_with_pause(&cluster, &writer, text, change_rows).await;
+        let version = change.unwrap().version;
+        assert!(response.version > version);
+        let check_guard = async |branch: &str, id: u64, version: u64| {
+            let guard = json!({"table": "N", "key": {"id": id}, "unchanged_since": version});
+            let request = json!({"branch": branch, "preconditions": [guard], "mutations": []});
+            writer.commit(parse(request)).await.is_ok()
+        };
+        assert!(check_guard("main", 1, version).await, "the guard of an unchanged row fails");
+        assert!(!check_guard("main", 1, version - 1).await);
+        assert!(!check_guard("main", 0, version).await);
+        get_rows(&writer, "MATCH (n:N {id: 1}) SET n.v = 7").await;
+        assert!(!check_guard("main", 1, version).await);
+        let restored = writer.restore_version(parse(json!({"version": response.version}))).await;
+        assert!(!check_guard("main", 1, restored.unwrap().version - 1).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]

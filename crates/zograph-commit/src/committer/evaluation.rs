@@ -60,6 +60,8 @@ pub(super) struct Evaluation {
     pub(super) record: Record,
     pub(super) rows: PreparedRows,
     pub(super) reads: ReadSet,
+    /// What a stale plan has read, if that stays reserved for the next plan.
+    pub(super) resend_reads: Option<Box<ReadSet>>,
     /// Whether the outcome may depend on any job or bulk edit, rather than on the rows alone.
     pub(super) depends_on_control: bool,
     /// Holds the memory of the record until it is published.
@@ -170,10 +172,12 @@ pub(super) async fn evaluate_request(
         }
         Err(_) => Err(create_timeout_error()),
     };
+    let mut resend_reads = None;
     if let Err(error) = &outcome {
         let (code, needs_new_plan) = (error.code, error.needs_new_plan());
         transaction.discard_effects();
         if needs_new_plan {
+            resend_reads = transaction.take_reserved_reads();
             // Later commits cannot make a plan current again. With its reads, the write would lose
             // to them, and stop their writers for a second evaluation that has the same outcome.
             transaction = Transaction::with_meter(transaction.snapshot().clone(), None);
@@ -200,8 +204,17 @@ pub(super) async fn evaluate_request(
         || request.get_write().is_none_or(|write| write.job.is_some());
     let (record, reads) = transaction.finish();
     let (validity, rows) = (Validity::Valid, PreparedRows::default());
-    let mut evaluation =
-        Evaluation { base, validity, outcome, record, rows, reads, depends_on_control, meter };
+    let mut evaluation = Evaluation {
+        base,
+        validity,
+        outcome,
+        record,
+        rows,
+        reads,
+        resend_reads,
+        depends_on_control,
+        meter,
+    };
     if is_spilled {
         evaluation.advance_base(&committer, &request).await;
     }

@@ -103,6 +103,10 @@ pub(crate) struct Committer {
 }
 
 impl Committer {
+    fn issue_ticket(&self) -> Ticket {
+        Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed))
+    }
+
     /// Starts the committer of the epoch that `stored` begins.
     pub(crate) fn start(
         heads: Arc<HeadTracker>,
@@ -298,7 +302,7 @@ impl Committer {
             Admission::New(_, priority) => {
                 let queued = QueuedRequest {
                     id: attempt.id,
-                    ticket: Ticket(self.next_ticket.fetch_add(1, Ordering::Relaxed)),
+                    ticket: self.issue_ticket(),
                     request: attempt.request,
                     came_through_store,
                     timer,

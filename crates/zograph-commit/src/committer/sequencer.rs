@@ -1,12 +1,12 @@
 //! Puts evaluated requests in a serial order: it checks that what a request read is unchanged, and
 //! applies its record. It never waits for a request, and evaluates only light ones again itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
@@ -31,6 +31,16 @@ const MAX_UNRESERVED_LOSSES: u32 = 3;
 
 /// The writes that were in flight during a takeover have arrived within this time.
 const FIRST_SWAP_LIFETIME: Duration = Duration::from_secs(1);
+
+/// How long the reads of a stale plan stay reserved for its resend.
+const RESEND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A refused write whose reservation under `ticket` outlives its request.
+struct ExpectedResend {
+    write_id: String,
+    ticket: Ticket,
+    deadline: Instant,
+}
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -61,6 +71,8 @@ struct Sequencer {
     group: Group,
     group_units: PerClass<usize>,
     reservations: Reservations<(QueuedRequest, Evaluation)>,
+    /// In the order of their deadlines.
+    expected_resends: VecDeque<ExpectedResend>,
     /// The requests that waited for a reservation which has ended, by whether they are heavy and
     /// then in order. A light one thus waits for one heavy evaluation, not for a queue of them.
     released: BTreeMap<(bool, Ticket), (QueuedRequest, Evaluation)>,
@@ -92,6 +104,7 @@ pub(super) async fn run_sequencer(
         group: Group::new(snapshot),
         group_units: PerClass::default(),
         reservations: Reservations::default(),
+        expected_resends: VecDeque::new(),
         released: BTreeMap::new(),
         finished: Vec::new(),
         inherited,
@@ -101,6 +114,9 @@ pub(super) async fn run_sequencer(
         let mut heavy = None;
         tokio::select! {
             biased;
+            Some(ticket) = wait_for_expiry(&mut sequencer.expected_resends) => {
+                sequencer.release_reservation(ticket);
+            }
             _ = inputs.light.recv_many(&mut light, MAX_GROUP_SIZE) => {}
             input = inputs.heavy.recv() => heavy = input,
             () = std::future::ready(()), if !sequencer.released.is_empty() => {}
@@ -114,6 +130,12 @@ pub(super) async fn run_sequencer(
             tokio::task::yield_now().await;
         }
     }
+}
+
+/// Removes the first of `resends` at its deadline, and returns its ticket.
+async fn wait_for_expiry(resends: &mut VecDeque<ExpectedResend>) -> Option<Ticket> {
+    sleep_until(resends.front()?.deadline).await;
+    resends.pop_front().map(|resend| resend.ticket)
 }
 
 /// Returns `None` if the epoch has ended, or ends because its state cannot be loaded.
@@ -166,6 +188,7 @@ impl Sequencer {
 
     /// Appends the record of `queued`, or arranges for the request to come back.
     fn sequence_request(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
+        self.inherit_reservation(&mut queued);
         loop {
             let Evaluation { record, rows, .. } = &evaluation;
             if let Some(holder) = self.reservations.find_holder(queued.ticket, record, rows) {
@@ -193,6 +216,25 @@ impl Sequencer {
                 None => return,
             }
         }
+    }
+
+    /// Gives an expected resend the ticket of the refused request, and with it the reservation.
+    fn inherit_reservation(&mut self, queued: &mut QueuedRequest) {
+        let Some(write) = queued.request.get_write() else { return };
+        let index = self.expected_resends.iter().position(|it| it.write_id == write.write_id);
+        if let Some(resend) = index.and_then(|index| self.expected_resends.remove(index)) {
+            self.release_reservation(std::mem::replace(&mut queued.ticket, resend.ticket));
+        }
+    }
+
+    /// Reserves `reads` for the resend of `write_id`, under a ticket after those of all admitted
+    /// requests. So a request waits for at most one resend of each plan.
+    fn expect_resend(&mut self, write_id: String, reads: ReadSet) {
+        let ticket = self.committer.issue_ticket();
+        self.committer.scope.increment_counter(Counter::Reservations);
+        self.reservations.reserve_reads(ticket, reads, false);
+        let deadline = Instant::now() + RESEND_TIMEOUT;
+        self.expected_resends.push_back(ExpectedResend { write_id, ticket, deadline });
     }
 
     fn check_evaluation(&self, queued: &QueuedRequest, evaluation: &Evaluation) -> Validity {
@@ -254,7 +296,13 @@ impl Sequencer {
                 &evaluation.reads.guards,
                 evaluation.record.commit.is_some(),
             );
-        let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
+        let Evaluation { mut outcome, mut record, rows, reads, resend_reads, meter, .. } =
+            evaluation;
+        if let Some((reads, write)) = resend_reads.zip(queued.request.get_write())
+            && outcome.as_ref().is_err_and(Error::needs_new_plan)
+        {
+            self.expect_resend(write.write_id.clone(), *reads);
+        }
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1

@@ -88,6 +88,7 @@ pub struct Transaction {
     pub(crate) seed: u64,
     /// Whether the evaluator has checked that the collector cannot delete the runs it adds.
     pub(crate) has_checked_files: bool,
+    reserves_reads_if_stale: bool,
 }
 
 impl Transaction {
@@ -147,6 +148,7 @@ impl Transaction {
             commit: None,
             log_details: Bytes::new(),
             has_checked_files: false,
+            reserves_reads_if_stale: false,
         }
     }
 
@@ -463,6 +465,19 @@ impl Transaction {
     /// Makes the transaction depend on the keys of `tree` in `range`.
     pub fn watch_range(&self, tree: TreeId, range: KeyRange) {
         self.record_read(|reads| reads.add_range(tree, range));
+    }
+
+    /// If the evaluation asks for a new plan, writes to what it has read wait for the next write with
+    /// its write ID, for a bounded time. It is for a plan that such writes keep making stale.
+    pub fn reserve_reads_if_stale(&mut self) {
+        self.reserves_reads_if_stale = true;
+    }
+
+    /// Takes the reads of a stale plan, if [`Self::reserve_reads_if_stale`] was called.
+    pub(crate) fn take_reserved_reads(&mut self) -> Option<Box<ReadSet>> {
+        let mut reads = self.read_set.take_if(|_| self.reserves_reads_if_stale)?.into_inner();
+        reads.sort();
+        Some(Box::new(reads))
     }
 
     /// Forgets the reads of keys so far, and returns ranges that cover them: for each tree, up to

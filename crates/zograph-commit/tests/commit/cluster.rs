@@ -146,6 +146,10 @@ impl Evaluator for CounterEvaluator {
             let sum: u64 = rows.into_iter().map(|(_, value)| decode_count(Some(value))).sum();
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());
+        } else if operation == "stale" {
+            transaction.reserve_reads_if_stale();
+            transaction.watch_range(COUNTER_TREE, KeyRange::with_prefix(key.as_bytes()));
+            return Err(Error::new(ErrorCode::Conflict, "stale plan").with_new_plan_request());
         } else if operation == "compute" {
             // Occupies the only thread for the given milliseconds, then sets `key`. A second number
             // is a time limit that excludes queueing, like that of a write query.

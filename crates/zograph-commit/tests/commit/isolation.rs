@@ -72,6 +72,28 @@ async fn a_slow_write_that_needs_a_new_plan_delays_no_write_to_what_it_has_read(
 }
 
 #[tokio::test(start_paused = true)]
+async fn reservation_of_a_stale_plan_ends_with_its_resend_or_its_timeout() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    branch.write(create_write("resent", "stale s")).await.unwrap_err();
+    let start = Instant::now();
+    let resend = async {
+        branch.write(create_write("unrelated", "add k")).await?;
+        branch.write(create_write("resent", "add s")).await
+    };
+    let (waiter, resent) = tokio::try_join!(branch.write(create_write("waiter", "add s")), resend)?;
+    assert_eq!(waiter.version, resent.version + 1);
+    assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+
+    let start = Instant::now();
+    branch.write(create_write("abandoned", "stale s")).await.unwrap_err();
+    branch.write(create_write("last", "add s")).await?;
+    assert_eq!(start.elapsed().as_secs(), 2);
+    assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_that_are_too_large_to_repeat_hardly_delay_small_writes() -> Result<()> {
     let cluster = start_cluster(NodeOptions::default()).await?;
     let branch = &cluster.get_main(0)?;

@@ -193,6 +193,25 @@ impl TableSchema {
     /// Appends what [`Self::encode_value`] returns.
     pub fn write_value(&self, row: &[impl Borrow<Value>], output: &mut Vec<u8>) -> Result<()> {
         let start = output.len();
+        self.write_fields(row, output);
+        match output.len() - start {
+            length if length > MAX_ROW_BYTES => Err(create_limit_exceeded_error(format!(
+                "a row of table {:?} has {length} bytes; the limit is {MAX_ROW_BYTES}",
+                self.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`Self::encode_value`] without the size limit, for a row that no table stores.
+    pub fn encode_unlimited_value(&self, row: &[Value]) -> Bytes {
+        let mut encoded = Vec::new();
+        self.write_fields(row, &mut encoded);
+        encoded.into()
+    }
+
+    fn write_fields(&self, row: &[impl Borrow<Value>], output: &mut Vec<u8>) {
+        let start = output.len();
         let fields = self.columns.iter().zip(row).skip(self.key_column_count);
         for (column, value) in fields.clone() {
             if !(value.borrow().is_null() && column.default.is_null()) {
@@ -210,13 +229,6 @@ impl TableSchema {
                     output.truncate(field_start);
                 }
             }
-        }
-        match output.len() - start {
-            length if length > MAX_ROW_BYTES => Err(create_limit_exceeded_error(format!(
-                "a row of table {:?} has {length} bytes; the limit is {MAX_ROW_BYTES}",
-                self.name
-            ))),
-            _ => Ok(()),
         }
     }
 

@@ -49,6 +49,8 @@ pub(super) struct MergedRuns {
     pub(super) trees: BTreeMap<TreeId, Vec<Run>>,
     /// Every [`Change`] that the job merged, by [`encode_divergence_key`].
     pub(super) changes: Vec<Run>,
+    /// The owners of the units that those changes affect, by [`encode_divergence_key`].
+    pub(super) units: Vec<Run>,
     /// The rows of `trees` that have the target's own values.
     pub(super) identical_row_count: u64,
 }
@@ -77,6 +79,8 @@ pub(in crate::branches) struct MergePlan {
     pub(super) modified_rows: Vec<(DroppedItem, ModifiedRow)>,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
+    /// If the committer refuses this plan as stale, the writers of its tables wait for the next one.
+    pub(super) is_starving: bool,
     #[serde(skip)]
     pub(super) is_in_committer: bool,
 }
@@ -118,6 +122,9 @@ impl MergePlan {
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
         self.is_in_committer = true;
+        if self.is_starving {
+            transaction.reserve_reads_if_stale();
+        }
         let checked = transaction.snapshot().rewind(self.checked_version);
         let mut lineage = self.check_target(transaction).await?;
         if let Some((id, _)) = self.list_changed_units(transaction, checked.as_ref()).await?.first()

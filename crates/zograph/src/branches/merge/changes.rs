@@ -3,18 +3,20 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use zograph_commit::Result;
 use zograph_graph::{
-    IndexState, Schema, TableId, TableSchema, run_concurrently, run_sorted_lookups,
+    IndexState, Schema, TableId, TableSchema, create_row_error, run_concurrently,
+    run_sorted_lookups,
 };
 use zograph_store::Task;
 
 use super::{
     base::Base,
     conflicts::{Conflicts, Sides},
-    decisions::{Decisions, Winner},
+    decisions::{Decisions, KeyMemory, Winner},
     policy::Policy,
     rows::{BaseValue, RowMerger},
 };
@@ -175,7 +177,11 @@ impl TablePlan {
         let merger = &self.merger;
         let values = self.kept_side.arrange([change.value.as_deref(), kept]);
         let row = merger.merge_row(key, &change.base, values, change.winner, conflicts)?;
-        let value = row.as_ref().map(|row| merger.result.encode_value(row)).transpose()?;
+        let value = row.as_ref().map(|row| merger.result.encode_value(row)).transpose();
+        let value = value.map_err(|error| {
+            let reason = format!("cannot be merged: {error}; shorten it on either branch");
+            create_row_error(error.code, &merger.result, key, &reason)
+        })?;
         let [_, kept_table] =
             self.kept_side.arrange([&merger.tables.source, &merger.tables.target]);
         let is_written = match (&value, kept) {
@@ -266,6 +272,8 @@ impl MergeStates {
             policy: Arc::clone(policy),
             decisions: Decisions::default(),
             has_reference_guards: false,
+            has_unlisted_units: false,
+            key_memory: KeyMemory::new(kept).into(),
         })
     }
 }
@@ -307,6 +315,10 @@ pub(super) struct SideChanges<'a> {
     pub(super) decisions: Decisions,
     /// The plan depends on rows and units because of dangling references.
     pub(super) has_reference_guards: bool,
+    /// The plan does not list all changed units, so it needs a job, which stores them.
+    pub(super) has_unlisted_units: bool,
+    /// Covers the conflicting units and the dangling references.
+    pub(super) key_memory: Mutex<KeyMemory>,
 }
 
 impl<'a> SideChanges<'a> {
@@ -322,6 +334,7 @@ impl<'a> SideChanges<'a> {
             tables: self.tables.clone(),
             policy: Arc::clone(&self.policy),
             decisions: std::mem::take(&mut self.decisions),
+            key_memory: KeyMemory::new(kept).into(),
             ..*self
         }
     }

@@ -5,21 +5,65 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_commit::Result;
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{TableId, run_sorted_lookups};
-use zograph_table::MAX_BATCH_BYTES;
+use zograph_table::{MAX_BATCH_BYTES, MemoryClass, Reservation};
 
 use super::{
     changes::{Change, KeptSide, MergeInput, PendingRows, SideChanges, TablePlan},
     rows::BaseValue,
     units::UnitKeys,
 };
-use crate::branches::{OnConflict, candidates::KeyScanner};
+use crate::branches::{OnConflict, candidates::KeyScanner, state::State};
 
 /// The keys of one page of [`ChangePages::read_rows`], and the pages that it reads at once. Each
 /// waits for the store a few times.
 const ROW_PAGE_KEY_COUNT: usize = 16_384;
 const MAX_PENDING_PAGE_COUNT: usize = 6;
+
+/// Keys of up to this size need no reservation, so that large jobs cannot throttle a small merge.
+const UNRESERVED_KEY_BYTES: usize = 1 << 20;
+/// The memory of a map entry besides its key.
+pub(super) const KEY_OVERHEAD_BYTES: usize = 128;
+/// The memory of one element of `ChangePages::listed_hashes`.
+const LISTED_HASH_BYTES: usize = 32;
+
+/// Reserves the memory of the keys that a merge holds for its conflicts.
+pub(super) struct KeyMemory {
+    reservation: Reservation,
+    byte_count: usize,
+    max_bytes: usize,
+}
+
+impl KeyMemory {
+    pub(super) fn new(state: &State) -> Self {
+        let memory = state.snapshot.tables().memory();
+        // A merge has several, and the buffers of its job take up to half.
+        let max_bytes = memory.get_max_bytes(MemoryClass::Job) / 4;
+        Self { reservation: memory.create_reservation(MemoryClass::Job), byte_count: 0, max_bytes }
+    }
+
+    /// Grows the reservation by one map entry with `key`.
+    pub(super) fn reserve_key(&mut self, key: &[u8]) -> Result<()> {
+        self.reserve_bytes(self.byte_count + key.len() + KEY_OVERHEAD_BYTES)
+    }
+
+    /// Grows the reservation to `total_bytes`.
+    fn reserve_bytes(&mut self, total_bytes: usize) -> Result<()> {
+        self.byte_count = total_bytes;
+        if total_bytes > self.max_bytes {
+            let message = format!(
+                "the keys of the merge's conflicts exceed {} bytes; merge an earlier \
+                 `source_version` first, or raise `--memory-mib`",
+                self.max_bytes
+            );
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        } else if total_bytes > self.reservation.get_byte_count() + UNRESERVED_KEY_BYTES {
+            self.reservation.try_resize(total_bytes)?;
+        }
+        Ok(())
+    }
+}
 
 /// A table and a primary key.
 pub(super) type RowId = (TableId, Bytes);
@@ -146,6 +190,7 @@ impl SideChanges<'_> {
             decided_keys: KeyScanner::default(),
             unit_keys: None,
             listed_hashes: BTreeSet::new(),
+            hash_memory: KeyMemory::new(self.kept),
         };
         if !plan.is_rewrite {
             let list_keys = |winners: &Winners, id| winners.list_replaced_keys(id, plan.kept_side);
@@ -173,9 +218,15 @@ pub(super) struct ChangePages<'a> {
     unit_keys: Option<UnitKeys<'a>>,
     /// The hashes of the keys that have been returned with a winner, so that none is returned twice.
     listed_hashes: BTreeSet<u128>,
+    hash_memory: KeyMemory,
 }
 
 impl ChangePages<'_> {
+    fn add_listed_keys<'k>(&mut self, keys: impl Iterator<Item = &'k Bytes>) -> Result<()> {
+        self.listed_hashes.extend(keys.map(|key| xxh3_128(key)));
+        self.hash_memory.reserve_bytes(self.listed_hashes.len() * LISTED_HASH_BYTES)
+    }
+
     /// Like [`Self::read_page`] with the kept side's rows, for a caller that reads a large merge to
     /// its end. It reads ahead, so a caller uses only one of the two.
     pub(super) async fn read_rows(&mut self) -> Result<Option<Vec<MergeInput>>> {
@@ -192,7 +243,7 @@ impl ChangePages<'_> {
         if let Some((rows, _)) = self.pending_pages.pop_front() {
             let rows = side.finish_rows(plan, rows).await?;
             let decided = rows.iter().filter(|row| row.change.winner.is_some());
-            self.listed_hashes.extend(decided.map(|row| xxh3_128(&row.key)));
+            self.add_listed_keys(decided.map(|row| &row.key))?;
             return Ok(Some(rows));
         }
         let Some(changes) = self.read_page(ROW_PAGE_KEY_COUNT).await? else { return Ok(None) };
@@ -210,7 +261,7 @@ impl ChangePages<'_> {
         let (side, plan, id) = (self.side, self.plan, self.plan.get_table().id);
         if let Some(changes) = side.read_page(plan, &mut self.changed_keys, key_count).await? {
             let decided = changes.iter().filter(|(_, change)| change.winner.is_some());
-            self.listed_hashes.extend(decided.map(|(key, _)| xxh3_128(key)));
+            self.add_listed_keys(decided.map(|(key, _)| key))?;
             return Ok(Some(changes));
         }
         let mut keys = match (
@@ -237,7 +288,7 @@ impl ChangePages<'_> {
         };
         let changes = run_sorted_lookups(keys.len(), read_replacement).await?;
         let changes = Vec::from_iter(changes.into_iter().flatten());
-        self.listed_hashes.extend(changes.iter().map(|(key, _)| xxh3_128(key)));
+        self.add_listed_keys(changes.iter().map(|(key, _)| key))?;
         tokio::task::yield_now().await;
         Ok(Some(changes))
     }

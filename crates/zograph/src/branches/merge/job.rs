@@ -5,13 +5,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use zograph_commit::{Job, Result, format::encode_row};
+use zograph_graph::TableId;
 use zograph_table::MAX_BATCH_BYTES;
 
 use super::{
     apply::{MergePlan, MergedRuns},
     changes::{Change, MergeInput, MergedRow, SideChanges, TablePlan},
     conflicts::Conflicts,
-    run_buffer::{RunBuffer, TreeWrites},
+    run_buffer::{RunBuffer, TreeWrites, UNIT_TREE},
 };
 use crate::branches::lineage::{DIVERGENCE_TREE, encode_divergence_key};
 
@@ -29,9 +30,10 @@ struct MergedPage {
     is_target_changed: bool,
 }
 
-/// Fails if a conflict remains.
+/// Fails if a conflict remains. `owner_table` has the owners of the units that `rows` belong to.
 fn merge_page(
     plan: &TablePlan,
+    owner_table: Option<TableId>,
     rows: Vec<MergeInput>,
     mut conflicts: Conflicts,
 ) -> Result<MergedPage> {
@@ -40,6 +42,13 @@ fn merge_page(
     for MergeInput { key, change, kept } in rows {
         let MergedRow { value, is_written, is_target_changed } =
             plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
+        if let Some(id) = owner_table {
+            let sides = plan.kept_side.arrange([change.value.as_deref(), kept.as_deref()]);
+            let row = plan.merger.inspect_row(&key, &change.base, sides)?;
+            for owner in plan.list_changed_owners(&key, &row) {
+                page.writes.insert(UNIT_TREE, &encode_divergence_key(id, owner), Some(&[]));
+            }
+        }
         let resolved_count = std::mem::take(&mut conflicts.resolved_count);
         let is_identical = is_written && !is_target_changed && value.is_some();
         let change = Change { resolved_count, is_identical, ..change };
@@ -67,6 +76,9 @@ impl MergePlan {
         let (mut row_count, mut identical_row_count, mut deleting_tables) = (0, 0, BTreeSet::new());
         for plan in &side.tables {
             let (shared_plan, first_row) = (Arc::new(plan.clone()), row_count);
+            let table = plan.get_table();
+            let owner_table = Some(table.owner.map_or(table.id, |owner| owner.table))
+                .filter(|id| self.units.contains_table(*id));
             let mut is_target_changed = false;
             let (mut pages, mut has_pages) = (side.open_pages(plan).await?, true);
             // Each with the size of its rows.
@@ -84,7 +96,7 @@ impl MergePlan {
                     let byte_count = rows.iter().map(MergeInput::count_bytes).sum();
                     let (plan, runtime_handle) = (Arc::clone(&shared_plan), runtime.clone());
                     let conflicts = Conflicts::with_policy(Arc::clone(&self.policy));
-                    let merge = move || merge_page(&plan, rows, conflicts);
+                    let merge = move || merge_page(&plan, owner_table, rows, conflicts);
                     let task =
                         runtime.spawn(async move { runtime_handle.run_blocking(merge).await });
                     merges.push_back((task, byte_count));
@@ -106,7 +118,9 @@ impl MergePlan {
         }
         let mut trees = buffer.finish().await?;
         let changes = trees.remove(&DIVERGENCE_TREE).unwrap_or_default();
-        self.runs = Some(MergedRuns { trees, changes, identical_row_count });
+        let units = trees.remove(&UNIT_TREE).unwrap_or_default();
+        self.units.remove_stored_units();
+        self.runs = Some(MergedRuns { trees, changes, units, identical_row_count });
         self.check_runs(&side.kept.snapshot, &deleting_tables, job).await
     }
 }

@@ -57,6 +57,10 @@ const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
 /// How often one plan catches up at the committer's request. Each large merge that lands first
 /// causes one.
 const MAX_CATCH_UP_COUNT: usize = 32;
+/// After each such number of catch-ups, a further refusal reserves the plan's tables for its resend.
+const RESERVATION_PERIOD: usize = 10;
+/// The index of the attempt whose first refusal does that for the next plan.
+const RESERVING_ATTEMPT_INDEX: usize = 3;
 /// A merge that needs more becomes a job, so that its caller can follow or cancel it.
 const MAX_JOBLESS_CATCH_UP_COUNT: usize = 3;
 
@@ -236,8 +240,7 @@ impl Merge {
     async fn run(mut self) -> Result<MergeResponse> {
         let mut attempt_count = 0;
         let result = loop {
-            let result =
-                Box::pin(self.run_attempt(attempt_count < MAX_ADOPTING_ATTEMPT_COUNT)).await;
+            let result = Box::pin(self.run_attempt(attempt_count)).await;
             self.database.release_source_pin(self.pin.take()).await;
             attempt_count += 1;
             match &result {
@@ -278,7 +281,8 @@ impl Merge {
         result.map_err(|error| self.database.filter_conflicts(error))
     }
 
-    async fn run_attempt(&mut self, may_adopt: bool) -> Result<(WriteResponse, MergeOutcome)> {
+    async fn run_attempt(&mut self, attempt_index: usize) -> Result<(WriteResponse, MergeOutcome)> {
+        let may_adopt = attempt_index < MAX_ADOPTING_ATTEMPT_COUNT;
         let (database, mut states) = (self.database.clone(), None);
         let (mut plan, mut side) = match self.create_plan(&database, &mut states, may_adopt).await {
             Ok(planned) => planned,
@@ -311,6 +315,10 @@ impl Merge {
             {
                 return self.refuse_plan(error).await;
             }
+            plan.is_starving = match catch_up_count {
+                0 => attempt_index == RESERVING_ATTEMPT_INDEX,
+                _ => catch_up_count.is_multiple_of(RESERVATION_PERIOD),
+            };
             let (payload, pin) = (Payload::Merge(Box::new(plan.clone())), self.pin.take());
             match database.submit_with_pin(&self.options, &payload, pin, self.job.as_ref()).await {
                 Err(error)

@@ -278,6 +278,7 @@ impl Merge {
             units: UnitHashes::default(),
             modified_rows: Vec::new(),
             outcome: MergeOutcome::default(),
+            is_starving: false,
             is_in_committer: false,
         };
         Ok((states, plan))
@@ -390,6 +391,7 @@ async fn collect_changes(side: &SideChanges<'_>) -> Result<Option<Vec<TablePlan>
     let is_too_large = || {
         exceeds_inline_limit(row_count.load(Relaxed), byte_count.load(Relaxed))
             || kept_byte_count.load(Relaxed) > MAX_INLINE_KEPT_BYTES
+            || side.has_unlisted_units
     };
     let collect_table = |position: usize| async move {
         let mut plan = side.tables[position].clone();

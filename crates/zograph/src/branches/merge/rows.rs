@@ -382,7 +382,7 @@ impl RowMerger {
                 rows.source.or(rows.target)
             }
         };
-        Ok(match row.map(|row| self.result.encode_value(&row)).transpose()? {
+        Ok(match row.map(|row| self.result.encode_unlimited_value(&row)) {
             Some(value) if may_be_absent || !columns.is_empty() => match base {
                 BaseValue::Unknown => BaseValue::Unknown,
                 _ => BaseValue::Ambiguous { value, columns, may_be_absent },

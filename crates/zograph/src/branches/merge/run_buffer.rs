@@ -18,7 +18,10 @@ const ASCENDING_RUN_BYTES: usize = 8 << 20;
 const MAX_RUN_COUNT: usize = 4;
 const RUN_MERGE_PARALLELISM: usize = 4;
 
-/// Writes by tree. No key is written twice.
+/// Stands for the units of a job, whose runs are never published. No tree has this ID.
+pub(super) const UNIT_TREE: TreeId = TreeId(0);
+
+/// Writes by tree. No key is written twice, except in [`UNIT_TREE`].
 #[derive(Default)]
 pub(super) struct TreeWrites(BTreeMap<TreeId, RecordBuffer>);
 
@@ -136,6 +139,9 @@ async fn write_run(
     let encode = move || -> Result<_> {
         let (mut first_key, mut last_key) = (None, Vec::new());
         let push_record = |record: Record<'_>| {
+            if id == UNIT_TREE && record.key == last_key {
+                return Ok(());
+            }
             first_key.get_or_insert_with(|| Bytes::copy_from_slice(record.key));
             record.key.clone_into(&mut last_key);
             // The commit replaces the version.

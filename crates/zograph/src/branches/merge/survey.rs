@@ -281,6 +281,9 @@ impl<'a> Pass<'a> {
             };
             let states = run_concurrently((0..references.len()).map(inspect_both)).await?;
             for (reference, (row, node)) in references.iter().zip(states) {
+                for key in [&reference.key, &reference.node_key] {
+                    side.key_memory.lock().reserve_key(key)?;
+                }
                 let conflicts = &mut self.reference_conflicts;
                 self.resolver.resolve_reference(side, reference, [&row, &node], conflicts)?;
             }

@@ -3,6 +3,8 @@
 //! A unit conflicts if the sides have changed its rows differently, or if one has changed them and
 //! the owner's own row conflicts or was deleted by the other. The result then has one side's unit
 //! whole. The cost is that of the units that the applied side has changed.
+//!
+//! A plan lists those units, to notice the commits that change them. A job stores that list as runs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,19 +16,21 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
+use zograph_table::{KeyRange, Layer};
 
 use super::{
     apply::MergePlan,
     catch_up::request_catch_up,
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
-    decisions::{RowId, Winner},
+    decisions::{KEY_OVERHEAD_BYTES, RowId, Winner, Winners},
     drops::DroppedItem,
     rows::RowState,
 };
 use crate::branches::{
     ConflictKind, PAGE_KEY_COUNT,
     candidates::{KeyScanner, split_keys},
+    lineage::encode_divergence_key,
     state::State,
 };
 
@@ -34,6 +38,10 @@ use crate::branches::{
 const UNIT_GROUP_LENGTH: usize = 32;
 /// Listing one unit costs about as much as examining this many changed keys.
 const KEYS_PER_UNIT: usize = 64;
+/// The memory of the units that one pass over the applied side's changes collects.
+const MAX_PASS_BYTES: usize = 16 << 20;
+/// The size of an [`OwnerFilter`].
+const FILTER_BYTES: usize = 8 << 20;
 /// The entry of [`UnitHashes`] for resolved drops. No table has this ID.
 const RESOLVED_DROPS_ID: TableId = TableId(0);
 
@@ -45,8 +53,8 @@ pub(super) struct UnitChanges {
     has_differences: bool,
     /// In a table that the other side lacks.
     has_added: [bool; 2],
-    /// Both sides may have changed a row whose merge base is unavailable.
-    has_unknown_row: bool,
+    /// The side may have changed a row of this owner whose merge base is unavailable.
+    has_unknown_row: [bool; 2],
 }
 
 /// The hashes of the keys on which a plan depends, by table: owners with their units, single rows,
@@ -59,7 +67,85 @@ fn hash_owner(key: &[u8]) -> u64 {
     xxh3_64(key)
 }
 
+/// A superset of some owners: a Bloom filter with one hash function.
+struct OwnerFilter(Vec<u8>);
+
+impl OwnerFilter {
+    fn locate_bit(key: &[u8]) -> (usize, u8) {
+        let hash = hash_owner(key);
+        ((hash / 8) as usize % FILTER_BYTES, 1 << (hash % 8))
+    }
+
+    fn insert_owner(&mut self, key: &[u8]) {
+        let (index, mask) = Self::locate_bit(key);
+        self.0[index] |= mask;
+    }
+
+    fn may_contain_owner(&self, key: &[u8]) -> bool {
+        let (index, mask) = Self::locate_bit(key);
+        self.0[index] & mask != 0
+    }
+}
+
+/// The units of one pass: those in `range` that `filter` may contain. The range shrinks while they
+/// exceed [`MAX_PASS_BYTES`].
+struct UnitPass<'a> {
+    range: KeyRange,
+    filter: Option<&'a OwnerFilter>,
+    units: BTreeMap<Bytes, UnitChanges>,
+    byte_count: usize,
+}
+
+impl UnitPass<'_> {
+    /// Returns the unit of `owner`, unless that is outside this pass.
+    fn open_unit(&mut self, owner: &[u8]) -> Option<&mut UnitChanges> {
+        if self.range.contains(owner)
+            && self.filter.is_none_or(|filter| filter.may_contain_owner(owner))
+            && !self.units.contains_key(owner)
+        {
+            // A copy, so that the key does not keep the row's block in memory.
+            self.units.insert(Bytes::copy_from_slice(owner), UnitChanges::default());
+            self.byte_count += owner.len() + KEY_OVERHEAD_BYTES;
+            while self.byte_count > MAX_PASS_BYTES {
+                let (last_owner, _) = self.units.pop_last()?;
+                self.byte_count -= last_owner.len() + KEY_OVERHEAD_BYTES;
+                self.range.end = Some(last_owner);
+            }
+        }
+        self.units.get_mut(owner)
+    }
+}
+
+impl TablePlan {
+    /// Lists the owners whose units may conflict because the applied side has changed `row`, which
+    /// has `key`. The table must have owners, or be a table of owners.
+    pub(super) fn list_changed_owners<'a>(
+        &self,
+        key: &'a Bytes,
+        row: &'a RowState,
+    ) -> Vec<&'a Bytes> {
+        let [is_changed, _] = self.kept_side.arrange(row.is_changed);
+        if !is_changed && !row.is_base_unknown {
+            return Vec::new();
+        } else if self.get_table().owner.is_none() {
+            // Otherwise the owner merges like any row, whatever became of its rows.
+            let may_conflict = row.has_conflict
+                || row.is_base_unknown
+                || self.is_rewrite
+                || (row.exists.base && row.exists.source != row.exists.target);
+            return Vec::from_iter(may_conflict.then_some(key));
+        }
+        let [applied, _] = self.kept_side.arrange([&row.owners.source, &row.owners.target]);
+        [&row.owners.base, applied].into_iter().flatten().chain(&row.possible_owners).collect()
+    }
+}
+
 impl UnitHashes {
+    /// Removes the units without a conflict, which a job has stored.
+    pub(super) fn remove_stored_units(&mut self) {
+        self.0.values_mut().for_each(|hashes| hashes.retain(|_, guards_values| *guards_values));
+    }
+
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
         self.insert_hash(table, hash_owner(key), true);
     }
@@ -84,6 +170,10 @@ impl UnitHashes {
             .is_some_and(|it| it.contains_key(&hash_owner(&encode_row(&item))))
     }
 
+    pub(super) fn contains_table(&self, table: TableId) -> bool {
+        self.0.contains_key(&table)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -102,10 +192,11 @@ impl UnitChanges {
         for (side, is_owned_here) in [is_owned.source, is_owned.target].into_iter().enumerate() {
             flags[side] |=
                 row.is_changed[side] && !row.is_base_unknown && (is_owned_here || is_owned.base);
+            self.has_unknown_row[side] |= row.is_base_unknown
+                && (is_owned_here || is_owned.base || row.possible_owners.contains(owner));
         }
         self.has_differences |=
             is_on_both_sides && row.differs && (is_owned.source || is_owned.target);
-        self.has_unknown_row |= row.is_base_unknown;
     }
 
     /// Returns the winner if the unit of `owner`, the row `key` of the table of `plan`, conflicts.
@@ -130,7 +221,7 @@ impl UnitChanges {
 
     /// Returns the reason why the unit conflicts if both sides have changed its unknown rows.
     pub(super) fn find_possible_conflict(self, owner: &RowState) -> Option<&'static str> {
-        let has_changed = self.has_changed.map(|it| it || self.has_unknown_row);
+        let has_changed = [0, 1].map(|side| self.has_changed[side] || self.has_unknown_row[side]);
         Self { has_changed, ..self }.describe_conflict(owner.exists, owner.has_conflict)
     }
 
@@ -293,15 +384,37 @@ impl SideChanges<'_> {
         Ok(UnitKeys { side: self, table, owners, source })
     }
 
-    /// Finds the units that the applied side has changed and that may conflict, and
-    /// what both sides did to their rows.
-    async fn collect_units(&self, owners: &TablePlan) -> Result<BTreeMap<Bytes, UnitChanges>> {
+    fn list_owned_plans(&self, owners: &TablePlan) -> Vec<&TablePlan> {
         let id = owners.get_table().id;
         let is_owned = |plan: &&TablePlan| plan.get_table().owner.is_some_and(|it| it.table == id);
-        let (owned_tables, mut units) =
-            (Vec::from_iter(self.tables.iter().filter(is_owned)), BTreeMap::new());
+        self.tables.iter().filter(is_owned).collect()
+    }
+
+    /// Returns the rows of `owners` whose units the kept side may have changed. No other can conflict.
+    async fn build_owner_filter(&self, owners: &TablePlan) -> Result<OwnerFilter> {
+        let mut filter = OwnerFilter(vec![0; FILTER_BYTES]);
+        for plan in self.list_owned_plans(owners).into_iter().chain([owners]) {
+            let mut keys = self.scan_kept_keys(plan).await?;
+            while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
+                if plan.get_table().owner.is_none() {
+                    page.keys.iter().for_each(|key| filter.insert_owner(key));
+                    tokio::task::yield_now().await;
+                    continue;
+                }
+                for row in self.inspect_rows(plan, &page.keys).await? {
+                    row.list_owners().for_each(|owner| filter.insert_owner(owner));
+                }
+            }
+        }
+        Ok(filter)
+    }
+
+    /// Adds to `pass` the units that the applied side has changed and that may conflict, with
+    /// what both sides did to their rows.
+    async fn collect_units(&self, owners: &TablePlan, pass: &mut UnitPass<'_>) -> Result<()> {
+        let owned_tables = self.list_owned_plans(owners);
         if owned_tables.is_empty() {
-            return Ok(units);
+            return Ok(());
         }
         for plan in owned_tables.iter().copied().chain([owners]) {
             let mut keys = self.scan_keys(plan);
@@ -312,34 +425,17 @@ impl SideChanges<'_> {
                     |index: usize| self.inspect_row(plan, &changes[index].0, &changes[index].1);
                 let rows = run_sorted_lookups(changes.len(), inspect_row).await?;
                 for ((key, _), row) in changes.iter().zip(rows) {
-                    let [is_changed, _] = plan.kept_side.arrange(row.is_changed);
-                    if !is_changed && !row.is_base_unknown {
-                        continue;
-                    } else if plan.get_table().id == id {
-                        // Otherwise the owner merges like any row, whatever became of its rows.
-                        if row.has_conflict
-                            || row.is_base_unknown
-                            || plan.is_rewrite
-                            || (row.exists.base && row.exists.source != row.exists.target)
+                    for owner in plan.list_changed_owners(key, &row) {
+                        if let Some(unit) = pass.open_unit(owner)
+                            && plan.get_table().owner.is_some()
                         {
-                            units.entry(Bytes::copy_from_slice(key)).or_default();
+                            unit.add_row(&row, owner, plan.is_on_both_sides());
                         }
-                        continue;
-                    }
-                    let [applied, _] =
-                        plan.kept_side.arrange([&row.owners.source, &row.owners.target]);
-                    let owners = [&row.owners.base, applied].into_iter().flatten();
-                    for owner in owners.chain(&row.possible_owners) {
-                        // A copy, so that the key does not keep the row's block in memory.
-                        let unit: &mut UnitChanges = match units.get_mut(owner) {
-                            Some(unit) => unit,
-                            None => units.entry(Bytes::copy_from_slice(owner)).or_default(),
-                        };
-                        unit.add_row(&row, owner, plan.is_on_both_sides());
                     }
                 }
             }
         }
+        let units = &mut pass.units;
         for plan in owned_tables {
             if units.is_empty() {
                 break;
@@ -355,33 +451,62 @@ impl SideChanges<'_> {
                 }
             }
         }
-        Ok(units)
+        Ok(())
     }
 
-    /// Resolves or reports the conflicting units, and returns those that it has examined.
+    /// Resolves or reports the conflicting units, and returns those that it has examined. It sets
+    /// `has_unlisted_units` if it omits some without a conflict.
     pub(super) async fn decide_units(&mut self, conflicts: &mut Conflicts) -> Result<UnitHashes> {
-        let (mut hashes, mut decided_units) = (UnitHashes::default(), Vec::new());
+        let (mut hashes, mut winners) = (UnitHashes::default(), Winners::default());
+        let mut has_unlisted_units = false;
         for plan in self.tables.iter().filter(|plan| plan.is_on_both_sides()) {
-            let (id, units) =
-                (plan.get_table().id, Vec::from_iter(self.collect_units(plan).await?));
-            for units in units.chunks(PAGE_KEY_COUNT) {
-                let keys = Vec::from_iter(units.iter().map(|(key, _)| key.clone()));
-                for ((key, unit), owner) in units.iter().zip(self.inspect_rows(plan, &keys).await?)
-                {
-                    let winner = unit.decide(plan, key, &owner, conflicts);
-                    hashes.insert_unit(id, key, winner);
-                    decided_units.extend(winner.map(|winner| (id, key.clone(), winner)));
+            let (id, mut start, mut filter) = (plan.get_table().id, Bytes::new(), None);
+            loop {
+                let (range, units) = (KeyRange { start, end: None }, BTreeMap::new());
+                let mut pass = UnitPass { range, filter: filter.as_ref(), units, byte_count: 0 };
+                self.collect_units(plan, &mut pass).await?;
+                for units in Vec::from_iter(pass.units).chunks(PAGE_KEY_COUNT) {
+                    let keys = Vec::from_iter(units.iter().map(|(key, _)| key.clone()));
+                    let owners = self.inspect_rows(plan, &keys).await?;
+                    for ((key, unit), owner) in units.iter().zip(owners) {
+                        if let Some(winner) = unit.decide(plan, key, &owner, conflicts) {
+                            winners.insert(id, key.clone(), winner);
+                        } else if unit.has_unknown_row == [false; 2] {
+                            if filter.is_none() {
+                                hashes.insert_unit(id, key, None);
+                            }
+                            continue;
+                        }
+                        // A job does not store the possible owners of a row without a base.
+                        hashes.insert(id, key);
+                        self.key_memory.lock().reserve_key(key)?;
+                    }
+                }
+                let Some(end) = pass.range.end else { break };
+                (start, has_unlisted_units) = (end, true);
+                if filter.is_none() {
+                    filter = Some(self.build_owner_filter(plan).await?);
                 }
             }
         }
-        for (id, key, winner) in decided_units {
-            self.decisions.units.insert(id, key, winner);
-        }
+        (self.decisions.units, self.has_unlisted_units) = (winners, has_unlisted_units);
         Ok(hashes)
     }
 }
 
 impl MergePlan {
+    /// Returns whether the plan or its job has examined the unit of the row `key` of the table `id`.
+    async fn has_unit(&self, snapshot: &Snapshot, id: TableId, key: &[u8]) -> Result<bool> {
+        let Some(hashes) = self.units.0.get(&id) else { return Ok(false) };
+        if hashes.contains_key(&hash_owner(key)) {
+            return Ok(true);
+        }
+        let runs = self.runs.iter().flat_map(|runs| &runs.units);
+        let layers = Vec::from_iter(runs.cloned().map(Layer::Run));
+        let stored_key = encode_divergence_key(id, key);
+        Ok(snapshot.tables().get(&layers, &stored_key, u64::MAX).await?.is_some())
+    }
+
     /// Lists what commits after `checked_version` have changed of the units and rows of `units`, and
     /// of the owners that the plan changes. `checked` is the snapshot of that version, if available.
     pub(super) async fn list_changed_units(
@@ -392,7 +517,7 @@ impl MergePlan {
         let (latest, mut changed_units) = (transaction.snapshot(), BTreeSet::new());
         for table in self.schema.list_tables() {
             let row_hashes = self.units.0.get(&table.id);
-            let owners = table.owner.and_then(|it| Some((it.table, self.units.0.get(&it.table)?)));
+            let owners = table.owner.map(|it| it.table).filter(|id| self.units.contains_table(*id));
             let has_changed_owners = self.schema.list_owned_tables(table.id).next().is_some()
                 && self.tables.iter().any(|plan| plan.get_table().id == table.id);
             let is_guarded = row_hashes.is_some() || owners.is_some() || has_changed_owners;
@@ -413,15 +538,15 @@ impl MergePlan {
                 };
                 let rows = keys.iter().zip(run_sorted_lookups(keys.len(), is_changed).await?);
                 changed_units.extend(rows.filter(|it| it.1).map(|it| (table.id, it.0.clone())));
-                if let Some((id, hashes)) = owners {
+                if let Some(id) = owners {
                     let list_owners =
                         |index: usize| list_owners(table, &keys[index], checked, latest);
                     let owners = run_sorted_lookups(keys.len(), list_owners).await?;
-                    let owners = owners
-                        .into_iter()
-                        .flatten()
-                        .filter(|it| hashes.contains_key(&hash_owner(it)));
-                    changed_units.extend(owners.map(|owner| (id, owner)));
+                    let owners = Vec::from_iter(BTreeSet::from_iter(owners.concat()));
+                    let has_unit = |index: usize| self.has_unit(latest, id, &owners[index]);
+                    let flags = run_sorted_lookups(owners.len(), has_unit).await?;
+                    let units = owners.into_iter().zip(flags).filter(|it| it.1);
+                    changed_units.extend(units.map(|(owner, _)| (id, owner)));
                 }
             }
         }
@@ -445,8 +570,10 @@ impl MergePlan {
         let find_guard = |part: &[u8]| self.units.0.get(&table.id)?.get(&hash_owner(part)).copied();
         let guard = parts.into_iter().filter_map(find_guard).max();
         let change = change.filter(|change| !change.is_unchanged());
-        if guard == Some(true) || (guard.is_none() && change.is_none()) {
-            return Ok(guard.is_some());
+        if guard == Some(true) {
+            return Ok(true);
+        } else if change.is_none() && !self.has_unit(latest, table.id, key).await? {
+            return Ok(false);
         }
         // An owner that both sides have, and that merges without a conflict, causes none of its unit.
         let value = latest.get(table.get_primary_tree(), key).await?.and_then(|cell| cell.value);

@@ -58,6 +58,10 @@ async fn merge_beside_writer(
         response = peer.database.merge_branch(parse(request)) => response.unwrap(),
         () = write => unreachable!(),
     };
+    compare_with_serial_merge(harness, on_conflict, response).await;
+}
+
+async fn compare_with_serial_merge(harness: &Harness, on_conflict: &str, response: MergeResponse) {
     let version = response.write.version;
     let fork = json!({"branch": "serial", "source_version": version - 1});
     harness.database.create_branch(parse(fork)).await.unwrap();
@@ -275,7 +279,6 @@ async fn job_that_rewrites_a_table_counts_no_identical_rows() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "grows with the owners")]
 async fn plan_does_not_grow_with_the_owners_whose_rows_change() {
     let (harness, observer) = create_observed_database().await;
     harness.run_script("main", &create_base("")).await;
@@ -328,4 +331,91 @@ async fn small_merge_that_keeps_catching_up_names_its_job() {
     };
     assert_eq!(error.code, zograph::ErrorCode::WriteInProgress, "{error}");
     assert!(error.get_details()["job_id"].is_string());
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_lands_although_its_unit_changes_after_every_check() {
+    for (on_conflict, row_count) in [("source", 0), ("target", 0), ("source", JOB_ROW_COUNT)] {
+        let harness = Harness::create_in(Cluster::new(1).connect().0).await;
+        harness.run_script("main", &create_base("s@a")).await;
+        harness.fork("work", "main").await;
+        harness.commit("work", json!([upsert_symbol("s", "a", 1)])).await;
+        harness.commit("work", upsert_files("filler", row_count, 1)).await;
+        let (peer, is_merged) = (harness.open_peer().await, std::cell::Cell::new(false));
+        let write = async |first_size: u64| {
+            sleep(Duration::from_millis(10 * first_size)).await;
+            for size in (first_size..).step_by(16).take_while(|_| !is_merged.get()) {
+                let start = tokio::time::Instant::now();
+                harness.commit("main", json!([upsert_symbol("s", "a", size)])).await;
+                assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+            }
+        };
+        let merge = async {
+            let request = parse(json!({"source": "work", "on_conflict": on_conflict}));
+            let response = peer.database.merge_branch(request).await;
+            is_merged.set(true);
+            response.unwrap()
+        };
+        let (response, _) = tokio::join!(merge, futures::future::join_all((2..18).map(write)));
+        compare_with_serial_merge(&harness, on_conflict, response).await;
+    }
+}
+
+const LONG_PATH_COUNT: usize = 9_000;
+
+fn format_long_path(index: usize) -> String {
+    format!("{index:04}{}", "x".repeat(3_900))
+}
+
+/// Returns a database in which the branches `work` and `all` have each added a symbol to every file
+/// with a long path, and `few` to every thousandth.
+async fn create_long_owners() -> Harness {
+    let harness = Harness::create(1).await;
+    harness.run_script("main", &create_base("")).await;
+    let indexes = Vec::from_iter(0..LONG_PATH_COUNT);
+    for indexes in indexes.chunks(1_000) {
+        let files = indexes.iter().map(|index| upsert_file(&format_long_path(*index), 1));
+        harness.commit("main", files.collect()).await;
+    }
+    for (branch, step) in [("work", 1), ("few", 1_000), ("all", 1)] {
+        harness.fork(branch, "main").await;
+        let upsert_row =
+            |it: &usize| upsert_symbol(&format!("{branch}{it}"), &format_long_path(*it), 1);
+        for indexes in indexes.chunks(1_000) {
+            harness.commit(branch, indexes.iter().step_by(step).map(upsert_row).collect()).await;
+        }
+    }
+    harness
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_whose_keys_exceed_one_pass_have_all_their_conflicts() {
+    let harness = create_long_owners().await;
+    for (branch, expected_count) in [("few", LONG_PATH_COUNT / 1_000), ("all", LONG_PATH_COUNT)] {
+        let error = harness.merge("work", branch, "fail").await.unwrap_err();
+        assert_eq!(error.get_details()["total_count"], expected_count);
+    }
+    let (peer, main) =
+        (harness.open_peer().await, harness.database.node().get_branch("main").unwrap());
+    let write_last_unit = async {
+        while main.read_head().await.unwrap().unwrap().head.state.control.jobs.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let path = format_long_path(LONG_PATH_COUNT - 1);
+        harness.commit("main", json!([upsert_symbol("concurrent", &path, 1)])).await
+    };
+    let (merged, _) = tokio::join!(biased; peer.merge("work", "main", "fail"), write_last_unit);
+    assert_eq!(merged.unwrap_err().get_details()["total_count"], 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_of_conflicting_owners_count_against_the_memory_limit() {
+    let harness = create_long_owners().await;
+    let memory = harness.database.node().tables().memory();
+    let max_bytes = memory.get_max_bytes(zograph::MemoryClass::Job);
+    let _other_jobs = memory.force_reserve(zograph::MemoryClass::Job, max_bytes - (16 << 20));
+    let error = harness.merge("work", "few", "fail").await.unwrap_err();
+    assert_eq!(error.code, zograph::ErrorCode::Conflict, "{error}");
+    let error = harness.merge("work", "all", "fail").await.unwrap_err();
+    assert_eq!(error.code, zograph::ErrorCode::Throttled);
 }

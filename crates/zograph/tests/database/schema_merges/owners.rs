@@ -28,7 +28,7 @@ pub(super) fn delete_symbol(id: &str) -> String {
     format!("MATCH (s:Symbol {{id: '{id}'}}) DETACH DELETE s;")
 }
 
-fn move_symbol(id: &str, file: &str) -> String {
+pub(super) fn move_symbol(id: &str, file: &str) -> String {
     format!("MATCH (s:Symbol {{id: '{id}'}}) SET s.file = '{file}';")
 }
 

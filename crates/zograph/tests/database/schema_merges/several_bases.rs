@@ -4,7 +4,7 @@ use serde_json::json;
 
 use super::{
     identity::diverge,
-    owners::{create_base, create_call, create_link, create_symbols, delete_symbol},
+    owners::{create_base, create_call, create_link, create_symbols, delete_symbol, move_symbol},
 };
 use crate::harness::*;
 
@@ -141,6 +141,71 @@ async fn row_without_a_base_that_both_sides_lack_may_have_changed_its_owner() {
     harness.assert_conflict("left", &[], "merge base is unavailable").await;
     let rule = json!({"table": "File", "key": {"path": "a"}, "take": "left"});
     harness.assert_symbols("right", &[rule], "t@a").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_owner_of_a_row_without_a_base_conflicts_in_neither_direction() {
+    let harness = exhaust_base_depth(&create_base("s@a t@b"), ["", ""]).await;
+    harness.run_script("left", &move_symbol("s", "b")).await;
+    let mut rules = vec![
+        json!({"table": "File", "key": {"path": "a"}, "take": "left"}),
+        json!({"table": "Symbol", "key": {"id": "s"}, "take": "left"}),
+    ];
+    harness.assert_symbols("fail", &rules, "s@b t@b").await;
+    harness.run_script("left", &create_symbols("u@b")).await;
+    rules.push(json!({"table": "File", "key": {"path": "b"}, "take": "right"}));
+    harness.assert_symbols("fail", &rules, "s@b t@b u@b").await;
+    harness.run_script("right", &create_symbols("v@b")).await;
+    harness.assert_conflict("fail", &rules[..2], "changed differently").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "merge base is unavailable")]
+async fn row_of_one_writer_merges_after_many_rounds_with_other_conflicts() {
+    let harness = exhaust_base_depth(&create_base("s@a"), ["", ""]).await;
+    harness.run_script("left", &format!("{SET_SIZE} = 100")).await;
+    harness.assert_symbols("fail", &[], "s@a").await;
+}
+
+/// Returns branches that have each put 600 KB into another column of the file `a`, and the
+/// versions of those commits.
+async fn diverge_in_large_columns() -> (Harness, [u64; 2]) {
+    let base = "ALTER TABLE File ADD left STRING; ALTER TABLE File ADD right STRING;
+        CREATE (:File {path: 'a'})";
+    let harness = diverge(base, "", "").await;
+    let fill_column = |branch: &'static str| {
+        harness.commit(branch, json!([update_file("a", json!({branch: "x".repeat(600_000)}))]))
+    };
+    let versions = [fill_column("left").await, fill_column("right").await];
+    (harness, versions)
+}
+
+#[tokio::test(start_paused = true)]
+async fn merged_row_above_the_size_limit_is_refused_by_its_key() {
+    let (harness, _) = diverge_in_large_columns().await;
+    for is_dry_run in [true, false] {
+        let request = json!({"branch": "right", "source": "left", "dry_run": is_dry_run});
+        let error = harness.database.merge_branch(parse(request)).await.unwrap_err();
+        assert_eq!(error.code, zograph::ErrorCode::LimitExceeded);
+        assert_eq!(error.get_details()["key"], json!({"path": "a"}), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_the_bases_may_exceed_the_size_limit_of_a_row() {
+    let (harness, versions) = diverge_in_large_columns().await;
+    for (branch, source, version) in
+        [("left", "right", versions[1]), ("right", "left", versions[0])]
+    {
+        harness.commit(branch, json!([update_file("a", json!({branch: "short"}))])).await;
+        let request = json!({"branch": branch, "source": source, "source_version": version});
+        harness.database.merge_branch(parse(request)).await.unwrap();
+    }
+    let request = json!({"from_branch": "left", "to_branch": "right", "merge_base": true});
+    assert_eq!(harness.diff(request).await.len(), 1);
+    harness.merge("left", "right", "fail").await.unwrap();
+    let row = harness.get_file("right", "a").await;
+    assert_eq!([&row["left"], &row["right"]], ["short"; 2]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use crate::branches::{
     merge::{
         changes::{KeptSide, TablePlan, find_change_paths},
         conflicts::Sides,
-        decisions::RowId,
+        decisions::{KeyMemory, RowId},
         rows::{BaseValue, RowMerger, RowState},
         units::UnitChanges,
     },
@@ -29,6 +29,8 @@ pub(super) struct Disputes {
     certain: DisputedRows,
     /// If both bases have changed the rows whose own base is unavailable. Empty if that adds none.
     possible: DisputedRows,
+    /// Covers the examined units and the disputed references.
+    key_memory: Option<KeyMemory>,
 }
 
 #[derive(Default)]
@@ -55,7 +57,10 @@ impl BaseInputs {
         if !matches!(self.left, BaseValue::Known(_)) {
             (row.is_changed[1], row.differs) = (true, true);
         }
-        row.is_base_unknown |= self.left == BaseValue::Unknown;
+        if self.left == BaseValue::Unknown {
+            row.is_base_unknown = true;
+            row.possible_owners.extend(row.owners.source.clone());
+        }
         Ok(row)
     }
 
@@ -130,14 +135,15 @@ impl MergedBase {
         for state in self.list_sides() {
             paths.extend(find_change_paths(&self.database, base, state).await?);
         }
-        let [certain_units, possible_units] = self.find_conflicting_units(&paths).await?;
+        let memory = disputes.key_memory.insert(KeyMemory::new(&self.right));
+        let [certain_units, possible_units] = self.find_conflicting_units(&paths, memory).await?;
         let has_unknown_unit = possible_units != certain_units;
         disputes.certain.units = certain_units;
-        self.add_disputed_references(&paths, &mut disputes.certain).await?;
+        self.add_disputed_references(&paths, &mut disputes.certain, memory).await?;
         if has_unknown_unit || disputes.certain.has_unknown_reference {
             disputes.possible.units = possible_units;
             disputes.possible.includes_unknown_references = true;
-            self.add_disputed_references(&paths, &mut disputes.possible).await?;
+            self.add_disputed_references(&paths, &mut disputes.possible, memory).await?;
         }
         Ok(disputes)
     }
@@ -147,13 +153,14 @@ impl MergedBase {
         &self,
         paths: &[ChangePath],
         disputes: &mut DisputedRows,
+        memory: &mut KeyMemory,
     ) -> Result<()> {
         // A unit that comes whole from one base can leave further references dangling.
         loop {
             let entry_count = disputes.count_entries();
             for table in self.schema.list_tables() {
                 if table.is_edge() || table.find_owner_column().is_some() {
-                    self.add_dangling_references(table, paths, disputes).await?;
+                    self.add_dangling_references(table, paths, disputes, memory).await?;
                 }
             }
             if disputes.count_entries() == entry_count || disputes.units.is_empty() {
@@ -207,7 +214,11 @@ impl MergedBase {
     }
 
     /// Returns the units that certainly conflict, and all that may.
-    async fn find_conflicting_units(&self, paths: &[ChangePath]) -> Result<[BTreeSet<RowId>; 2]> {
+    async fn find_conflicting_units(
+        &self,
+        paths: &[ChangePath],
+        memory: &mut KeyMemory,
+    ) -> Result<[BTreeSet<RowId>; 2]> {
         let no_disputes = &DisputedRows::default();
         let (mut certain_units, mut possible_units) = (BTreeSet::new(), BTreeSet::new());
         let is_in_both = |id| {
@@ -223,6 +234,9 @@ impl MergedBase {
                 while let Some(rows) = self.compare_page(table.id, &mut keys, no_disputes).await? {
                     for ComparedRow { state, .. } in rows {
                         for owner in state.list_owners() {
+                            if !units.contains_key(owner) {
+                                memory.reserve_key(owner)?;
+                            }
                             let unit = units.entry(owner.clone()).or_default();
                             unit.add_row(&state, owner, is_in_both(table.id));
                         }
@@ -252,6 +266,7 @@ impl MergedBase {
         table: &TableSchema,
         paths: &[ChangePath],
         disputes: &mut DisputedRows,
+        memory: &mut KeyMemory,
     ) -> Result<()> {
         // A base that does not declare the owners can have deleted one without its rows.
         let Sides { source, target, .. } = self.create_merger(table.id)?.tables;
@@ -293,8 +308,12 @@ impl MergedBase {
                                 [node, row].iter().any(|it| it.merged == BaseValue::Unknown);
                             disputes.has_unknown_reference |= is_unknown;
                             if !is_unknown || disputes.includes_unknown_references {
+                                let entry_count = disputes.count_entries();
                                 self.add_dispute(node_table, node, disputes);
                                 self.add_dispute(table, row, disputes);
+                                for _ in entry_count..disputes.count_entries() {
+                                    memory.reserve_key(&row.key)?;
+                                }
                             }
                         }
                     }

@@ -321,7 +321,7 @@ impl MergedBase {
             if own_commits.preserve_row(&self.database, table, key).await? {
                 let merger = RowMerger { result: Arc::clone(base), ..merger.clone() };
                 let row = merger.convert_row(Some(table), key, value.as_deref())?;
-                return Ok(BaseValue::Known(row.map(|row| base.encode_value(&row)).transpose()?));
+                return Ok(BaseValue::Known(row.map(|row| base.encode_unlimited_value(&row))));
             }
         }
         Ok(BaseValue::Unknown)

@@ -92,6 +92,6 @@ impl OldState for ResolvedBase {
         let merger = RowMerger { tables, result: Arc::clone(self.schema.get_table_by_id(id)?) };
         let row =
             merger.resolve_base(key, &base, self.target.get_value(id, key).await?.as_deref())?;
-        row.map(|row| merger.result.encode_value(&row)).transpose()
+        Ok(row.map(|row| merger.result.encode_unlimited_value(&row)))
     }
 }

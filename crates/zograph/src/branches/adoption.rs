@@ -55,7 +55,9 @@ impl Adoption {
         transaction: &mut Transaction,
         is_equal: impl Fn(&Snapshot, TreeId) -> bool,
     ) -> Result<Origin> {
-        transaction.require_files(self.file_sequence, self.position)?;
+        transaction
+            .require_files(self.file_sequence, self.position)
+            .map_err(Error::with_new_plan_request)?;
         for tree in
             transaction.snapshot().list_trees().into_iter().filter(|tree| *tree != LINEAGE_TREE)
         {

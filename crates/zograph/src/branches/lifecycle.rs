@@ -247,19 +247,26 @@ impl Database {
             &("restore", version, &tag, expected_version),
         );
         options.validate()?;
-        let prepare = async {
+        let prepare = || async {
             let version = self.resolve_version(&branch, version, tag.as_deref()).await?;
             let version = version
                 .ok_or_else(|| Error::new(ErrorCode::InvalidRequest, "give `version` or `tag`"))?;
             // Nothing protects the version's files yet, so it may just have expired.
             self.node().retry_read(|| self.prepare_restore(&options, version)).await
         };
-        let outcome = match prepare.await {
-            Ok(adoption) => {
-                self.submit_payload(&options, &Payload::Restore { adoption, expected_version })
-                    .await
+        let run_attempt = || async {
+            match prepare().await {
+                Ok(adoption) => {
+                    self.submit_payload(&options, &Payload::Restore { adoption, expected_version })
+                        .await
+                }
+                Err(error) => self.replay_or_refuse(&options, error).await,
             }
-            Err(error) => self.replay_or_refuse(&options, error).await,
+        };
+        let outcome = match run_attempt().await {
+            // A collector has raised the bounds. The next attempt pins the version, if it is retained.
+            Err(error) if error.needs_new_plan() => run_attempt().await,
+            outcome => outcome,
         };
         Ok(outcome?.0)
     }

@@ -177,9 +177,12 @@ impl LoadPlan {
         }
         // A name that passes to another table or column changes rows without writing their keys,
         // and so does a dropped column that returns.
+        let is_name_reused = |column: &ColumnSchema| {
+            current.find_column(&column.name).is_some_and(|it| current.columns[it].id != column.id)
+        };
         Ok(table.is_compatible(current)
             && schema.find_table(&table.schema.name).is_none_or(|named| named.id == current.id)
-            && current.find_reused_name(snapshot, self.base_version).await?.is_none()
+            && !table.schema.columns.iter().any(is_name_reused)
             && current.list_restored_columns(snapshot, self.base_version).await?.is_empty())
     }
 

@@ -6,6 +6,7 @@ mod interruptions;
 mod large_exports;
 mod modes;
 mod owners;
+mod renames;
 pub(crate) mod scip;
 mod scip_history;
 mod serial_orders;

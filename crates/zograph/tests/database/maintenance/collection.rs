@@ -121,6 +121,33 @@ async fn restore_paused_at_any_request_is_whole_or_refused() {
     assert!(outcome_counts.iter().all(|count| *count > 0), "{outcome_counts:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn restore_beside_a_collection_fails_only_if_its_version_expires() {
+    for is_tagged in [true, false] {
+        for request_count in 1.. {
+            let (cluster, writer) = create_history(request_count).await;
+            if is_tagged {
+                let request = parse(json!({"tag": "stable", "version": 4}));
+                writer.database.create_tag(request).await.unwrap();
+            }
+            cluster.advance_time(EIGHT_DAYS).await;
+            let restorer = cluster.start_process();
+            let request = parse(json!({"version": 4}));
+            let mut restore = Box::pin(restorer.database.restore_version(request));
+            if !restorer.pause_during(request_count, &mut restore).await {
+                break;
+            }
+            writer.collect_all().await;
+            restorer.resume();
+            if let Err(error) = restore.await {
+                let is_expired = !is_tagged && error.code == ErrorCode::VersionExpired;
+                assert!(is_expired, "request_count {request_count}: {error:?}");
+            }
+            cluster.assert_undamaged().await;
+        }
+    }
+}
+
 /// Covers the intents, the checkpoint and the background merge of a stalled committer.
 #[tokio::test(start_paused = true)]
 async fn committer_paused_at_any_request_publishes_no_collected_object() {

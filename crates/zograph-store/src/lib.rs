@@ -25,6 +25,7 @@ mod s3;
 mod statistics;
 mod store;
 mod timing;
+mod window;
 
 pub use backend::{
     Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize, UnorderedLister,
@@ -48,3 +49,4 @@ pub use timing::{
     CommitterTimes, Phase, RequestTimer, RequestTimes, read_queued_duration,
     record_committer_times, record_follower_times, record_wait, wait_in_phase,
 };
+pub use window::TransferWindow;

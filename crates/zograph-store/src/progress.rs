@@ -12,7 +12,13 @@ tokio::task_local! {
 
 /// When the requests of one call last sent or received a part of their content.
 #[derive(Clone, Default)]
-pub struct TransferProgress(Arc<Mutex<Option<Instant>>>);
+pub struct TransferProgress(Arc<Mutex<Times>>);
+
+#[derive(Default)]
+struct Times {
+    last_progress: Option<Instant>,
+    last_content: Option<Instant>,
+}
 
 impl TransferProgress {
     /// Runs `call`, whose backend then reports to this value.
@@ -29,11 +35,22 @@ impl TransferProgress {
 
     /// For a backend: records that a part of the content has been transferred.
     pub fn record_progress(&self) {
-        *self.0.lock() = Some(Instant::now());
+        self.0.lock().last_progress = Some(Instant::now());
+    }
+
+    /// For a backend: records that a part of the content of a response has arrived.
+    pub fn record_content(&self) {
+        let now = Some(Instant::now());
+        *self.0.lock() = Times { last_progress: now, last_content: now };
+    }
+
+    /// Returns when the current call last received content.
+    pub(crate) fn get_content_time() -> Option<Instant> {
+        PROGRESS.try_with(|progress| progress.0.lock().last_content).ok().flatten()
     }
 
     /// Returns the time since the last progress; `None` if the backend has reported none.
     pub fn get_idle_time(&self) -> Option<Duration> {
-        self.0.lock().map(|time| time.elapsed())
+        self.0.lock().last_progress.map(|time| time.elapsed())
     }
 }

@@ -40,6 +40,13 @@ const MAX_BULK_IN_FLIGHT: usize = 64;
 /// A bulk transfer has stalled if it makes no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(8);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A hedged get that still receives content after this long shows that the link is saturated. For
+/// `STALL_TIMEOUT` after that, gets above `MAX_SMALL_BYTES` are hedged like bulk transfers.
+const SLOW_LINK_DURATION: Duration = Duration::from_secs(1);
+/// A hedge of a larger request takes bandwidth that a slow link lacks.
+const MAX_SMALL_BYTES: u64 = 64 << 10;
+/// A get that keeps receiving content may share its link, and gets up to this many timeouts.
+const MAX_TIMEOUT_COUNT: u32 = 10;
 
 /// Sends the requests of one operation, and holds what it has learned from them.
 pub(crate) struct RequestSender {
@@ -50,6 +57,8 @@ pub(crate) struct RequestSender {
     interactive_permits: Semaphore,
     bulk_permits: Semaphore,
     success_count: AtomicU64,
+    /// When a get last showed that the link is saturated.
+    slow_link_time: Mutex<Option<Instant>>,
     is_hedged: bool,
     budget: Arc<Budget>,
     runtime: Runtime,
@@ -72,6 +81,7 @@ impl RequestSender {
             interactive_permits: Semaphore::new(max_in_flight),
             bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
             success_count: AtomicU64::new(0),
+            slow_link_time: Mutex::default(),
             is_hedged,
             budget,
             runtime,
@@ -172,7 +182,7 @@ impl RequestSender {
             };
             let mut interval_count = 0u32;
             let start_hedge = |_| {
-                if is_bulk() {
+                if is_bulk() || size.get_bytes() > MAX_SMALL_BYTES && self.is_link_slow(start) {
                     // One interval after the stall, so that the previous hedge has ended.
                     let has_stalled =
                         progress.get_idle_time() >= Some(STALL_TIMEOUT + STALL_CHECK_INTERVAL);
@@ -196,6 +206,15 @@ impl RequestSender {
         // Timing the winner alone would drop the slow samples and pull the hedge delay down.
         self.record_latency(size, start);
         Ok(result)
+    }
+
+    /// Whether the current call, whose attempts began at `start`, or a recent one is such a get as
+    /// `SLOW_LINK_DURATION` describes.
+    fn is_link_slow(&self, start: Instant) -> bool {
+        let content_time = TransferProgress::get_content_time();
+        let mut time = self.slow_link_time.lock();
+        *time = time.max(content_time.filter(|time| *time >= start + SLOW_LINK_DURATION));
+        time.is_some_and(|time| time.elapsed() < STALL_TIMEOUT)
     }
 
     /// Sends one request. The outer error is transient; the inner result is conclusive.
@@ -275,12 +294,17 @@ async fn run_with_timeout<T>(
     request: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     let (start, mut request) = (Instant::now(), pin!(request));
-    loop {
+    let compute_limit = || {
         let limit = compute_timeout(size.get_bytes());
+        let stall_time = TransferProgress::get_content_time().map(|time| time + STALL_TIMEOUT);
+        stall_time.map_or(limit, |time| (time - start).clamp(limit, limit * MAX_TIMEOUT_COUNT))
+    };
+    loop {
+        let limit = compute_limit();
         if let Ok(result) = timeout_at(start + limit, &mut request).await {
             return result;
         }
-        if compute_timeout(size.get_bytes()) == limit {
+        if compute_limit() == limit {
             let message = format!("the request for {key} timed out after {limit:?}");
             return Err(StoreError::unavailable(message));
         }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::{decode_object, encode_object};
+use zograph_store::{TransferWindow, decode_object, encode_object};
 
 use crate::format::{
     Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
@@ -71,26 +71,6 @@ impl TableStore {
     pub async fn verify_run(&self, run: &Run) -> Result<()> {
         RunVerifier::new(self.clone()).verify_run(run).await
     }
-
-    async fn verify_fragment_range(&self, fragment: Fragment) -> Result<()> {
-        let Fragment { file, offset, index_extent, .. } = fragment;
-        let end = index_extent.get_range().end;
-        if offset >= end || end > fragment.file_extent.length {
-            return Err(create_damage_error(file, "a fragment is outside the file"));
-        }
-        let bytes = self.store().get_range(&file.to_key(), offset..end).await?;
-        let slice = FileSlice { file, offset, bytes };
-        self.runtime().run_blocking(move || verify_fragment(&slice, &fragment)).await
-    }
-
-    async fn read_file(&self, file: FileId, extent: &Extent) -> Result<FileSlice> {
-        let bytes = self.store().get(&file.to_key()).await?.bytes;
-        if bytes.len() as u64 != extent.length {
-            let reason = format!("the size is {} bytes, expected {}", bytes.len(), extent.length);
-            return Err(create_damage_error(file, reason));
-        }
-        Ok(FileSlice { file, offset: 0, bytes })
-    }
 }
 
 /// Verifies runs for any number of concurrent callers. A manifest, file or fragment that several
@@ -99,6 +79,7 @@ pub struct RunVerifier {
     tables: TableStore,
     checks: Mutex<Checks>,
     fragment_count: AtomicU64,
+    downloads: TransferWindow,
 }
 
 /// By the hash of what is checked.
@@ -111,8 +92,8 @@ struct Checks {
 impl RunVerifier {
     /// Creates a verifier that has read nothing.
     pub fn new(tables: TableStore) -> Self {
-        let (checks, fragment_count) = Default::default();
-        Self { tables, checks, fragment_count }
+        let (checks, fragment_count, downloads) = Default::default();
+        Self { tables, checks, fragment_count, downloads }
     }
 
     /// The distinct fragments of the runs so far.
@@ -126,7 +107,7 @@ impl RunVerifier {
             ManifestLocation::Inline(manifest) => self.verify_fragments(manifest).await,
             ManifestLocation::Stored(file, extent) => {
                 let check = async {
-                    let slice = self.tables.read_file(*file, extent).await?;
+                    let slice = self.read_file(*file, extent).await?;
                     let manifest = decode_object(&file.to_key(), slice.verify_extent(extent)?)?;
                     self.verify_fragments(&manifest).await
                 };
@@ -150,7 +131,7 @@ impl RunVerifier {
             tables.memory().wait_and_reserve(MemoryClass::Merge, file_extent.length as usize).await;
         let mut fragment_result = None;
         let check_file = async {
-            let slice = tables.read_file(file, &file_extent).await?;
+            let slice = self.read_file(file, &file_extent).await?;
             let verify = move || -> Result<_> {
                 slice.verify_extent(&file_extent)?;
                 Ok(verify_fragment(&slice, &fragment))
@@ -161,8 +142,32 @@ impl RunVerifier {
         self.check_once(encode_object(&(file, file_extent)), check_file).await?;
         match fragment_result {
             Some(result) => result,
-            None => tables.verify_fragment_range(fragment).await,
+            None => self.verify_fragment_range(fragment).await,
         }
+    }
+
+    async fn verify_fragment_range(&self, fragment: Fragment) -> Result<()> {
+        let Fragment { file, offset, index_extent, .. } = fragment;
+        let end = index_extent.get_range().end;
+        if offset >= end || end > fragment.file_extent.length {
+            return Err(create_damage_error(file, "a fragment is outside the file"));
+        }
+        let key = file.to_key();
+        let get = self.tables.store().get_range(&key, offset..end);
+        let bytes = self.downloads.run_transfer(end - offset, get).await?;
+        let slice = FileSlice { file, offset, bytes };
+        self.tables.runtime().run_blocking(move || verify_fragment(&slice, &fragment)).await
+    }
+
+    async fn read_file(&self, file: FileId, extent: &Extent) -> Result<FileSlice> {
+        let key = file.to_key();
+        let get = self.tables.store().get(&key);
+        let bytes = self.downloads.run_transfer(extent.length, get).await?.bytes;
+        if bytes.len() as u64 != extent.length {
+            let reason = format!("the size is {} bytes, expected {}", bytes.len(), extent.length);
+            return Err(create_damage_error(file, reason));
+        }
+        Ok(FileSlice { file, offset: 0, bytes })
     }
 
     /// Returns the result of the first `check` of `subject`. Files never change, so it stays valid.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
-use zograph_store::{ObjectInfo, Store, StoreError, read_format_version};
+use zograph_store::{ObjectInfo, Store, StoreError, TransferWindow, read_format_version};
 use zograph_table::{FileId, OwnerId, StoredFile};
 
 use super::uploader::Uploader;
@@ -49,6 +49,7 @@ enum Transfer {
 pub(super) struct Copier {
     source: Node,
     destination: Store,
+    downloads: TransferWindow,
     uploader: Uploader,
     buffer_units: Semaphore,
     max_unit_count: u32,
@@ -62,6 +63,7 @@ impl Copier {
         let max_unit_count = (buffer_bytes / BUFFER_UNIT_BYTES).clamp(1, 1 << 20) as u32;
         Self {
             source,
+            downloads: TransferWindow::default(),
             uploader: Uploader::new(destination.clone()),
             destination,
             buffer_units: Semaphore::new(max_unit_count as usize),
@@ -192,11 +194,14 @@ impl Copier {
         let unit_count = expected_bytes.div_ceil(BUFFER_UNIT_BYTES).min(self.max_unit_count.into());
         let _reservation = self.buffer_units.acquire_many(unit_count as u32).await;
         let store = self.source.store();
-        let bytes: Bytes = match &transfer {
-            Transfer::File(file) => self.source.tables().read_stored_file(file).await?,
-            Transfer::Checkpoint(..) => store.get(&key).await?.bytes,
-            Transfer::Intent(object) => store.get_range(&key, 0..object.size).await?,
+        let download = async {
+            Ok::<Bytes, StoreError>(match &transfer {
+                Transfer::File(file) => self.source.tables().read_stored_file(file).await?,
+                Transfer::Checkpoint(..) => store.get(&key).await?.bytes,
+                Transfer::Intent(object) => store.get_range(&key, 0..object.size).await?,
+            })
         };
+        let bytes = self.downloads.run_transfer(expected_bytes, download).await?;
         if !matches!(transfer, Transfer::File(_)) {
             read_format_version(&key, &bytes)?;
         }

@@ -154,7 +154,7 @@ impl S3Backend {
         let mut content = Vec::with_capacity(expected_size.min(MAX_RESERVED_BYTES) as usize);
         let mut chunks = response.into_stream();
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
-            progress.record_progress();
+            progress.record_content();
             content.extend_from_slice(&chunk);
         }
         if content.len() as u64 != expected_size {

@@ -11,4 +11,5 @@ mod probe;
 mod requests;
 mod runtime;
 mod s3;
+mod slow_link;
 mod stalls;

@@ -71,7 +71,6 @@ async fn backup_over_a_slow_link_takes_the_time_of_its_data() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "timed out after")]
 async fn restore_and_verification_over_a_slow_link_take_the_time_of_their_data() {
     const BYTES_PER_SECOND: f64 = 0.5e6;
     let (source, writer) = Cluster::create(1).await;

@@ -19,6 +19,7 @@ use zograph::{Database, ErrorCode, NodeOptions, Result, Runtime, Store};
 use zograph_commit::Branch;
 use zograph_store::{
     Backend, ETag, Host, ListPage, MemoryBackend, Object, SeededHost, StoreError, SwapOutcome,
+    TransferProgress,
 };
 
 use crate::harness::{Harness, assert_error, parse};
@@ -91,7 +92,8 @@ impl Connection {
     }
 
     /// Takes turns with the other requests, as the packets of several connections do.
-    async fn send_body(&self, bytes: &Bytes) {
+    async fn send_body(&self, bytes: &Bytes, is_response: bool) {
+        let progress = is_response.then(TransferProgress::start_transfer);
         for packet in bytes.chunks(64 << 10) {
             let send_time = self.link.lock().as_mut().map(|(bytes_per_second, free_at)| {
                 let duration = Duration::from_secs_f64(packet.len() as f64 / *bytes_per_second);
@@ -100,6 +102,7 @@ impl Connection {
             });
             let Some(send_time) = send_time else { return };
             sleep_until(send_time).await;
+            progress.iter().for_each(TransferProgress::record_content);
         }
     }
 
@@ -117,20 +120,20 @@ impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
         self.admit_read(key).await?;
         let object = self.objects.get(key).await?;
-        self.send_body(&object.bytes).await;
+        self.send_body(&object.bytes, true).await;
         Ok(object)
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         self.admit_read(key).await?;
         let bytes = self.objects.get_range(key, range).await?;
-        self.send_body(&bytes).await;
+        self.send_body(&bytes, true).await;
         Ok(bytes)
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.admit_request().await;
-        self.send_body(&bytes).await;
+        self.send_body(&bytes, false).await;
         if self.is_read_only.load(Relaxed) || self.is_full.load(Relaxed) && key.starts_with("data/")
         {
             return Err(StoreError::unavailable("no space left on device"));

@@ -56,6 +56,7 @@ Ordinary files cost about the same. CPU seconds for a load of 4 M rows, in three
 ## Not bounded by this
 
 - A footer is limited for each file, and not charged to the pool: a reader that holds memory while it waits for the threads
-  could deadlock with them. A footer of 24 MiB of empty properties took 442 MiB. The same holds for zstd windows.
+  could deadlock with them. A footer of 24 MiB of empty properties took 442 MiB. The same held for zstd windows;
+  [bug-footers-and-windows-outside-budget.md](bug-footers-and-windows-outside-budget.md) has the fix.
 - The later phases take more than their share for very wide rows: 2,048 rows of 1 MB from JSON Lines took 483 MiB with a
   limit of 256, in the earlier build, and 578 MiB with the default.

@@ -20,6 +20,7 @@ use crate::memory::DecodeMemory;
 use crate::options::{Format, ReadOptions};
 use crate::rows::{self, RowReader};
 use crate::text::TextReader;
+use crate::zstd_reader::ZstdReader;
 
 pub(crate) type ByteStream = Box<dyn Read + Send>;
 pub(crate) type RowStream = Box<dyn Iterator<Item = Row> + Send>;
@@ -144,7 +145,7 @@ impl Input {
                 return Ok(InputReader { chunks, hasher, locator });
             }
         };
-        let (signature, bytes) = bytes.decompress().map_err(reject)?;
+        let (signature, bytes) = bytes.decompress(Some(&target.memory)).map_err(reject)?;
         let is_parquet = match target.options.format {
             Some(format) => format == Format::Parquet,
             None => signature.starts_with(b"PAR1"),
@@ -174,7 +175,7 @@ impl Input {
         let HashedSource::Bytes(bytes) = self.source.attach_hasher(&hasher)? else {
             return Err(io::Error::other("the source must be a file or a byte stream"));
         };
-        Ok((bytes.decompress()?.1.into_file(temporary_directory)?, hasher.get_digest()))
+        Ok((bytes.decompress(None)?.1.into_file(temporary_directory)?, hasher.get_digest()))
     }
 
     /// Returns the number of bytes after decompression, unless that exceeds `max_bytes` or the input
@@ -185,7 +186,7 @@ impl Input {
         else {
             return None;
         };
-        let mut stream = bytes.decompress().ok()?.1.stream.take(max_bytes as u64 + 1);
+        let mut stream = bytes.decompress(None).ok()?.1.stream.take(max_bytes as u64 + 1);
         let byte_count = io::copy(&mut stream, &mut io::sink()).ok()?;
         usize::try_from(byte_count).ok().filter(|byte_count| *byte_count <= max_bytes)
     }
@@ -195,7 +196,7 @@ impl Input {
     pub fn count_parquet_rows(self, temporary_directory: &Path, limit_bytes: usize) -> Result<u64> {
         let locator = Locator::for_rows(&self.name);
         let open_file = || match self.source.attach_hasher(&SharedHasher::default())? {
-            HashedSource::Bytes(bytes) => match bytes.decompress()?.1 {
+            HashedSource::Bytes(bytes) => match bytes.decompress(None)?.1 {
                 ByteSource { file: Some(file), .. } => Ok(file),
                 bytes => bytes.into_file(temporary_directory),
             },
@@ -256,8 +257,9 @@ struct ByteSource {
 }
 
 impl ByteSource {
-    /// Returns the first bytes of the decompressed content, and a source of all of it.
-    fn decompress(mut self) -> io::Result<(Vec<u8>, Self)> {
+    /// Returns the first bytes of the decompressed content, and a source of all of it. The window of a
+    /// zstd stream is reserved in `memory`.
+    fn decompress(mut self, memory: Option<&Arc<DecodeMemory>>) -> io::Result<(Vec<u8>, Self)> {
         let signature;
         (signature, self.stream) = peek_signature(self.stream)?;
         let unsupported = |name| {
@@ -267,7 +269,7 @@ impl ByteSource {
         let stream: ByteStream = match signature[..] {
             [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(self.stream)),
             [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-                Box::new(zstd::Decoder::new(self.stream)?)
+                Box::new(ZstdReader::new(self.stream, memory.cloned())?)
             }
             [b'P', b'K', 3, 4, ..] => return unsupported("a ZIP archive or a workbook"),
             [0xfd, b'7', b'z', b'X', ..] => return unsupported("compressed with xz"),

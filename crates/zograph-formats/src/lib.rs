@@ -17,6 +17,7 @@ mod rows;
 pub mod scip;
 mod text;
 mod transcoding;
+mod zstd_reader;
 
 pub use columnar::{
     ARROW_MESSAGE_MARKER, ArrowMessage, ArrowStreamEncoder, build_batch, build_scalar_array,

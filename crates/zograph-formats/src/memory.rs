@@ -16,6 +16,10 @@ pub(crate) const MAX_RECORD_BYTES: usize = 8 << 20;
 /// The values of a shorter text record fit the buffers of a thread.
 const MIN_RESERVED_RECORD_BYTES: usize = 64 << 10;
 
+/// The state of an open input up to this size counts among the buffers of the threads. It covers the
+/// window of every zstd stream that was written without `--long` or `--ultra`.
+const MAX_SMALL_INPUT_BYTES: usize = 8 << 20;
+
 /// How often a thread looks whether other work has returned memory to the budget of the process.
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -37,6 +41,9 @@ pub(crate) fn compute_max_text_bytes(table: &TableSchema) -> usize {
 /// One thread alone may take all of them. Several take two thirds together, which leaves room for
 /// the buffers that their rows fill. A thread waits only while it holds no reservation, so threads
 /// cannot deadlock.
+///
+/// One open input at a time may also hold a large footer or window. The threads must progress for it
+/// to end, so it never makes a thread that is alone wait, here or for the budget of the process.
 pub struct DecodeMemory {
     pub(crate) limit_bytes: usize,
     usage: Mutex<Usage>,
@@ -44,15 +51,20 @@ pub struct DecodeMemory {
 }
 
 struct Usage {
+    /// The bytes of the threads.
     reserved_bytes: usize,
-    /// Those bytes in the budget of the process, up to `max_charged_bytes`.
+    /// The bytes of the large input, if one is open.
+    input_bytes: Option<usize>,
+    /// Those bytes in the budget of the process, up to `max_charged_bytes`, which a large input takes
+    /// at once.
     charge: zograph_table::Reservation,
     max_charged_bytes: usize,
 }
 
 impl Usage {
     fn try_resize(&mut self, byte_count: usize) -> bool {
-        let is_resized = self.charge.try_resize(byte_count.min(self.max_charged_bytes)).is_ok();
+        let charged_bytes = if self.input_bytes.is_some() { usize::MAX } else { byte_count };
+        let is_resized = self.charge.try_resize(charged_bytes.min(self.max_charged_bytes)).is_ok();
         self.reserved_bytes = if is_resized { byte_count } else { self.reserved_bytes };
         is_resized
     }
@@ -63,17 +75,38 @@ impl DecodeMemory {
     /// is refused.
     pub fn new(limit_bytes: usize, budget: &MemoryBudget) -> Arc<Self> {
         // The other buffers of loads must not be able to keep a thread waiting forever.
-        let max_charged_bytes = budget.get_max_bytes(MemoryClass::Job) / 5 * 3;
+        let max_charged_bytes = limit_bytes.min(budget.get_max_bytes(MemoryClass::Job) / 5 * 3);
         let charge = budget.create_reservation(MemoryClass::Job);
-        let usage = Mutex::new(Usage { reserved_bytes: 0, charge, max_charged_bytes });
+        let usage =
+            Mutex::new(Usage { reserved_bytes: 0, input_bytes: None, charge, max_charged_bytes });
         Arc::new(Self { limit_bytes, usage, released: Condvar::new() })
     }
 
     /// Returns whether a thread may hold `byte_count` bytes while the others hold `other_bytes`.
-    fn has_room(&self, byte_count: usize, other_bytes: usize) -> bool {
-        let limit_bytes =
-            if other_bytes == 0 { self.limit_bytes } else { self.limit_bytes / 3 * 2 };
+    fn has_room(&self, usage: &Usage, byte_count: usize, other_bytes: usize) -> bool {
+        let free_bytes = self.limit_bytes - usage.input_bytes.unwrap_or(0);
+        let limit_bytes = if other_bytes == 0 { self.limit_bytes } else { free_bytes / 3 * 2 };
         byte_count.saturating_add(other_bytes) <= limit_bytes
+    }
+
+    /// Reserves `byte_count` bytes for as long as an input is open, unless they are few. Blocks until
+    /// they are free and no other large input is open.
+    pub(crate) fn reserve_input(self: &Arc<Self>, byte_count: usize) -> Option<InputReservation> {
+        if byte_count <= MAX_SMALL_INPUT_BYTES {
+            return None;
+        }
+        let (byte_count, mut usage) = (byte_count.min(self.limit_bytes), self.usage.lock());
+        loop {
+            let thread_bytes = usage.reserved_bytes;
+            if usage.input_bytes.is_none() && self.has_room(&usage, byte_count, thread_bytes) {
+                usage.input_bytes = Some(byte_count);
+                if usage.try_resize(thread_bytes) {
+                    return Some(InputReservation(self.clone()));
+                }
+                usage.input_bytes = None;
+            }
+            self.released.wait_for(&mut usage, BUDGET_POLL_INTERVAL);
+        }
     }
 
     /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.
@@ -82,7 +115,8 @@ impl DecodeMemory {
         let mut usage = self.usage.lock();
         loop {
             let other_bytes = usage.reserved_bytes;
-            if self.has_room(byte_count, other_bytes) && usage.try_resize(other_bytes + byte_count)
+            if self.has_room(&usage, byte_count, other_bytes)
+                && usage.try_resize(other_bytes + byte_count)
             {
                 break;
             }
@@ -99,6 +133,28 @@ impl DecodeMemory {
     }
 }
 
+/// The bytes of the large input of a [`DecodeMemory`], which are released on drop.
+pub(crate) struct InputReservation(Arc<DecodeMemory>);
+
+impl InputReservation {
+    /// Keeps at most `byte_count` bytes, and returns how many.
+    pub(crate) fn shrink_to(&self, byte_count: usize) -> usize {
+        let mut usage = self.0.usage.lock();
+        usage.input_bytes = usage.input_bytes.min(Some(byte_count));
+        usage.input_bytes.unwrap_or(0)
+    }
+}
+
+impl Drop for InputReservation {
+    fn drop(&mut self) {
+        let mut usage = self.0.usage.lock();
+        let thread_bytes = usage.reserved_bytes;
+        usage.input_bytes = None;
+        usage.try_resize(thread_bytes);
+        self.0.released.notify_all();
+    }
+}
+
 /// Bytes of a [`DecodeMemory`], which are released on drop.
 pub(crate) struct Reservation {
     memory: Arc<DecodeMemory>,
@@ -111,7 +167,7 @@ impl Reservation {
         if byte_count > self.byte_count {
             let mut usage = self.memory.usage.lock();
             let other_bytes = usage.reserved_bytes - self.byte_count;
-            if !self.memory.has_room(byte_count, other_bytes)
+            if !self.memory.has_room(&usage, byte_count, other_bytes)
                 || !usage.try_resize(other_bytes + byte_count)
             {
                 return false;

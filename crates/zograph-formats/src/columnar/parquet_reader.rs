@@ -23,6 +23,7 @@ use super::pages::{Account, Interruption, RowGroupPages};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::Locator;
+use crate::memory::InputReservation;
 
 /// A power of two, like every smaller number of rows that a batch may have.
 const MAX_BATCH_ROW_COUNT: usize = 1_024;
@@ -90,6 +91,9 @@ struct OpenFile {
     metadata: ParquetMetaData,
     levels: FieldLevels,
     target: Target,
+    /// The memory for decoding that the footer leaves to a row group.
+    limit_bytes: usize,
+    _reservation: Option<InputReservation>,
 }
 
 impl OpenFile {
@@ -104,8 +108,8 @@ impl OpenFile {
         row_number: &mut u64,
         sink: &mut RowSink<'_>,
     ) -> Result<()> {
-        let Self { file, file_length, metadata, levels, target } = self;
-        let (first_row_number, limit_bytes) = (*row_number, target.memory.limit_bytes);
+        let Self { file, file_length, metadata, levels, target, .. } = self;
+        let (first_row_number, limit_bytes) = (*row_number, self.limit_bytes);
         let (mut batch_row_count, mut reserved_bytes) = (MAX_BATCH_ROW_COUNT, 0);
         loop {
             let account = &Account::new(target.memory.reserve(reserved_bytes), batch_row_count);
@@ -168,6 +172,7 @@ impl ParquetReader {
             file.metadata().map_err(|error| target.locator.reject_input(error))?.len();
         let max_footer_bytes = target.memory.limit_bytes / FOOTER_EXPANSION_FACTOR;
         let footer = read_footer(&file, file_length, max_footer_bytes, &target.locator)?;
+        let reservation = target.memory.reserve_input(footer.len() * FOOTER_EXPANSION_FACTOR);
         let (metadata, fields) =
             call_decoder(&target.locator, || decode_footer(&footer, max_footer_bytes))?;
         let footer_offset = file_length - (footer.len() + FOOTER_SIZE) as u64;
@@ -185,8 +190,17 @@ impl ParquetReader {
             let (schema, fields) = expose_int96(schema, &fields)?;
             parquet_to_arrow_field_levels(&schema, projection, Some(&fields))
         })?;
-        let file =
-            Arc::new(OpenFile { file: Arc::new(file), file_length, metadata, levels, target });
+        let footer_bytes =
+            reservation.as_ref().map_or(0, |it| it.shrink_to(metadata.memory_size()));
+        let file = Arc::new(OpenFile {
+            file: Arc::new(file),
+            file_length,
+            metadata,
+            levels,
+            limit_bytes: target.memory.limit_bytes - footer_bytes,
+            target,
+            _reservation: reservation,
+        });
         Ok(Self { file, next_row_group: 0, row_count: 0 })
     }
 }

@@ -333,18 +333,20 @@ fn a_thread_waits_for_the_memory_that_another_holds() {
 fn create_files_with_large_readers() -> [Vec<u8>; 2] {
     let properties = vec![KeyValue::new("key".into(), "value".to_owned()); 50_000];
     let options = configure_zstd().set_key_value_metadata(Some(properties));
-    let first_frame = zstd::encode_all(&b"{\"key\": 0}\n"[..], 1).unwrap();
+    let first_frame = zstd::encode_all(&b"{\"key\": 0, \"value\": \"x\"}\n"[..], 1).unwrap();
     let mut encoder = zstd::Encoder::new(first_frame, 1).unwrap();
     encoder.window_log(25).unwrap();
     for key in 1..200_000 {
-        std::io::Write::write_all(&mut encoder, format!("{{\"key\": {key}}}\n").as_bytes())
-            .unwrap();
+        std::io::Write::write_all(
+            &mut encoder,
+            format!("{{\"key\": {key}, \"value\": \"x\"}}\n").as_bytes(),
+        )
+        .unwrap();
     }
     [encode_column(repeat_string(1, 1), options), encoder.finish().unwrap()]
 }
 
 #[test]
-#[should_panic(expected = "get_used_bytes")]
 fn large_footers_and_windows_are_reserved_for_one_input_at_a_time() {
     for file in &create_files_with_large_readers() {
         let budget = MemoryBudget::new(1 << 30);

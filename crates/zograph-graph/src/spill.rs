@@ -3,6 +3,7 @@
 //! Whenever the transaction is full, its writes become runs and its reads key ranges. An empty
 //! transaction on the same snapshot, with those runs on top, replaces it.
 
+mod deferred_checks;
 mod reads;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use zograph_table::{
     FileNamer, KeyRange, MemoryClass, Reservation, Run, TableStore, TombstonePolicy, TreeId,
 };
 
+use self::deferred_checks::DeferredChecks;
 use self::reads::ReadRanges;
 use crate::limits::MAX_CHANGED_ROW_COUNT;
 use crate::{Deletion, Graph, SortOrder, TableId, TableSchema, Value, run_concurrently};
@@ -51,8 +53,8 @@ pub struct Spill {
     /// The previous step, if it broke a constraint. The writes for its last row may be incomplete.
     failed_step: Checks,
     /// The steps that broke a constraint twice, which a later write may still restore.
-    deferred_checks: Checks,
-    reservation: Reservation,
+    deferred_checks: DeferredChecks,
+    _reservation: Reservation,
 }
 
 async fn write_run(
@@ -77,8 +79,9 @@ impl Spill {
         namer: FileNamer,
         max_buffered_bytes: usize,
     ) -> Result<Self> {
-        let reservation =
-            tables.memory().try_reserve(MemoryClass::Job, BUFFER_EXPANSION * max_buffered_bytes)?;
+        let byte_count =
+            BUFFER_EXPANSION * max_buffered_bytes + deferred_checks::MAX_BUFFERED_BYTES;
+        let _reservation = tables.memory().try_reserve(MemoryClass::Job, byte_count)?;
         let (runs, failed_step, deferred_checks) = Default::default();
         let reads = ReadRanges::new(tables.memory());
         Ok(Self {
@@ -88,7 +91,7 @@ impl Spill {
             reads,
             failed_step,
             deferred_checks,
-            reservation,
+            _reservation,
         })
     }
 
@@ -130,11 +133,8 @@ impl Spill {
         );
         [graph.written_rows, graph.deleted_nodes] = checks.clone();
         if !graph.list_violations().await?.is_empty() {
-            let key_bytes: usize = checks.iter().flatten().map(|(_, key)| key.len() + 96).sum();
-            self.reservation.try_resize(self.reservation.get_byte_count() + key_bytes)?;
-            for (deferred, rows) in self.deferred_checks.iter_mut().zip(checks) {
-                deferred.extend(rows.iter().map(|(id, key)| (*id, Bytes::copy_from_slice(key))));
-            }
+            let tables = graph.transaction.snapshot().tables().clone();
+            Box::pin(self.deferred_checks.add_checks(&tables, &self.namer, &checks)).await?;
         }
         self.collect_reads(graph.transaction);
         tokio::task::yield_now().await;
@@ -268,12 +268,13 @@ impl Spill {
         graph.written_rows.extend(rows);
         graph.deleted_nodes.extend(nodes);
         graph.check_constraints().await?;
-        let [rows, nodes] = std::mem::take(&mut self.deferred_checks);
-        let row_steps = rows.chunks(STEP_ROW_COUNT).map(|rows| (rows.to_vec(), Vec::new()));
-        for step in
-            row_steps.chain(nodes.chunks(STEP_ROW_COUNT).map(|it| (Vec::new(), it.to_vec())))
-        {
-            (graph.written_rows, graph.deleted_nodes) = step;
+        let tables = graph.transaction.snapshot().tables().clone();
+        loop {
+            let step = self.deferred_checks.take_checks(&tables, STEP_ROW_COUNT).await?;
+            if step.iter().all(Vec::is_empty) {
+                break;
+            }
+            [graph.written_rows, graph.deleted_nodes] = step;
             graph.check_constraints().await?;
             self.collect_reads(graph.transaction);
             tokio::task::yield_now().await;

@@ -196,6 +196,23 @@ async fn a_job_does_not_keep_the_keys_of_nodes_whose_edges_it_deletes_next() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_does_not_keep_the_keys_of_nodes_whose_edges_a_later_clause_deletes() {
+    let database = create_rows(256, 1, 1, "CREATE (:Named {name: 'hub'})").await;
+    let statement =
+        "MATCH (h:Named {name: 'hub'}) CREATE (:Named {name: i + $text, v: 1})-[:Uses]->(h)";
+    add_wide_rows(&database, 30_000, 250, statement, 4_000).await;
+    let attach = "MATCH (h:Named {name: 'hub'}), (n:Named) WHERE n.name STARTS WITH '1000x' \
+        CREATE (h)-[:Uses]->(n)";
+    get_rows(&database, attach).await;
+    let text = "MATCH (n:Named)-[r]->(:Named {name: 'hub'}) DELETE n DELETE r";
+    let error = run_statement(&database, "main", text, true).await.unwrap_err();
+    assert_eq!(error.code, zograph::ErrorCode::ConstraintViolation, "{:.200}", error.message);
+    get_rows(&database, "MATCH (:Named {name: 'hub'})-[r]->() DELETE r").await;
+    let response = run_statement(&database, "main", text, true).await.unwrap();
+    assert_eq!(response.counts.unwrap().deleted, 60_000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn concurrent_conditional_index_builds_all_succeed() {
     let [database, writer] = open_two_processes(12_000).await;
     let create_index = |step: u64| {

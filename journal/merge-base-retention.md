@@ -118,6 +118,6 @@ bases. Once a version that a fork kept for its files still needed it. Both were 
 ## Limits
 
 - A base whose pin an earlier release has removed is not recovered.
-- Time and memory of the analysis are quadratic in the roots: one bit for each pair, 50 MB at 20,000 roots by
+- Time and memory of the analysis are quadratic in the roots at which the order branches: one bit for each pair, 50 MB at 20,000 by
   calculation. Every branch's whole vector is read; more than 1,000 rows in one have not been measured.
 - One unreadable branch keeps the bases of all.

@@ -87,9 +87,8 @@ async def create_rewritten_branch(cluster):
     await server.stop_process()
 
 
-@pytest.mark.known_issue
 async def test_gc_of_many_tags_stays_within_limit(cluster):
-    """`gc` allocates one bit for each pair of tagged versions: 584 MiB for 70,000."""
+    """One bit for each pair of 70,000 tagged versions would take 584 MiB."""
     branch_count, version_count = 32, 70_000
     await cluster.start_emulator()
     writer = await cluster.start_server(thread_count=4)

@@ -8,6 +8,7 @@
 //! before it. Any other version, now or later, descends from some of these *roots* and otherwise
 //! only from versions that the bounds retain. `journal/merge-base-retention.md` has the argument.
 
+mod chains;
 mod order;
 mod roots;
 
@@ -16,7 +17,7 @@ use std::collections::BTreeSet;
 use async_trait::async_trait;
 use zograph_commit::{Inventory, Pin, PinHolder, PinPolicy, Result};
 
-use self::{order::find_bases, roots::RootIndex};
+use self::roots::RootIndex;
 use crate::Database;
 
 /// The commit that holds a pin. It can be on the pinned name, which is forked when it is re-created.
@@ -70,12 +71,12 @@ impl PinPolicy for Database {
             return Ok(nonces);
         }
         let ancestries = self.read_root_ancestries(&index).await?;
-        let (ancestors, latest_known) = (ancestries.ancestors, ancestries.latest_known_roots);
-        let find_bases = move || find_bases(&ancestors, &required_roots, &latest_known);
+        let (order, latest_known) = (ancestries.order, ancestries.latest_known_roots);
+        let find_bases = move || order.find_bases(&required_roots, &latest_known);
         let bases = self.store().runtime().run_blocking(find_bases).await;
         for (nonce, expired_root, HoldingCommit { branch, version }) in candidates {
             // A version that has not expired is a base together with its own successor.
-            let is_base = expired_root.is_none_or(|root| bases.contains(root));
+            let is_base = expired_root.is_none_or(|root| bases.contains(&root));
             if !is_base || !ancestries.union.contains(branch, version) {
                 nonces.insert(nonce);
             }

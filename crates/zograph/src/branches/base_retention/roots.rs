@@ -6,6 +6,7 @@ use fixedbitset::FixedBitSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::{ErrorCode, Inventory, MAX_CONCURRENT_BRANCHES, Result};
 
+use super::chains::{Chain, RootOrder};
 use crate::{
     Database,
     branches::lineage::{AncestorScanner, Ancestry, Incarnation, Lineage},
@@ -23,8 +24,7 @@ pub(super) struct RootIndex<'a> {
 /// The order of the roots.
 #[derive(Default)]
 pub(super) struct RootAncestries {
-    /// For each root, the roots among its ancestors, itself included.
-    pub(super) ancestors: Vec<FixedBitSet>,
+    pub(super) order: RootOrder,
     /// The roots that are, for some branch, the latest ancestor in another existing branch. A diff
     /// between the two reads them, even if a later merge has replaced them as the base.
     pub(super) latest_known_roots: BTreeSet<usize>,
@@ -83,7 +83,7 @@ impl Database {
         let (mut ancestries, mut created_versions) = (RootAncestries::default(), BTreeMap::new());
         let mut latest_known = BTreeSet::new();
         while let Some(branch) = branches.try_next().await? {
-            ancestries.ancestors.extend(branch.ancestors.into_iter().rev());
+            branch.chains.into_iter().rev().for_each(|chain| ancestries.order.push_chain(chain));
             ancestries.union.extend(&branch.union);
             latest_known.extend(branch.latest_known);
             created_versions.extend(branch.retained.map(|it| (it.branch, it.created_version)));
@@ -103,20 +103,26 @@ impl Database {
         branch: &str,
     ) -> Result<BranchAncestries> {
         let (mut result, mut later) = (BranchAncestries::default(), None::<AncestorRoots>);
-        for root in index.ranges[branch].clone().rev() {
-            let version = index.versions[root];
+        let mut end = index.ranges[branch].end;
+        while end > index.ranges[branch].start {
+            let version = index.versions[end - 1];
             if later.as_ref().is_none_or(|later| version < later.min_version) {
                 let revision = Revision { branch: branch.to_owned(), version };
                 later = self.read_ancestor_roots(index, &revision, &mut result).await?;
             }
             let mut ancestors = FixedBitSet::with_capacity(index.versions.len());
+            // The roots from this version on have the same ancestors, apart from each other.
+            let mut min_version = later.as_ref().map_or(version, |later| later.min_version);
             for (range, since_version) in later.iter().flat_map(|later| &later.ranges) {
                 if *since_version <= version {
                     ancestors.insert_range(range.clone());
+                    min_version = min_version.max(*since_version);
                 }
             }
-            ancestors.remove_range(root + 1..index.ranges[branch].end);
-            result.ancestors.push(ancestors);
+            ancestors.remove_range(end..index.ranges[branch].end);
+            let start = index.select_roots(branch, min_version, version).start.min(end - 1);
+            result.chains.push(Chain { roots: start..end, ancestors });
+            end = start;
         }
         Ok(result)
     }
@@ -137,7 +143,7 @@ impl Database {
         let own_roots = index.select_roots(&own.branch, own.created_version, revision.version);
         let mut roots =
             AncestorRoots { ranges: vec![(own_roots, 0)], min_version: own.created_version };
-        let is_retained = result.ancestors.is_empty();
+        let is_retained = result.chains.is_empty();
         if is_retained {
             result.retained = Some(own.clone());
         }
@@ -164,8 +170,8 @@ impl Database {
 /// One branch name's part of [`RootAncestries`].
 #[derive(Default)]
 struct BranchAncestries {
-    /// Latest root first.
-    ancestors: Vec<FixedBitSet>,
+    /// Latest first.
+    chains: Vec<Chain>,
     /// The incarnation of the oldest retained version, unless that is a deletion.
     retained: Option<Incarnation>,
     /// The roots that are the latest ancestor of that version in their incarnation.

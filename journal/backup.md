@@ -28,7 +28,7 @@ would never end under writes.
 
 After two branches have merged each other, neither new head is valid with the other's old one, so a kill between two
 swaps would break the previous backup. The new heads are therefore stored first, and committed by one swap of
-`backup/state`. A process that opens the copy completes the replacement. A writer detaches the copy by a swap of the
+`backup/state`. A reader takes the heads from those parts until they are applied. A writer detaches the copy by a swap of the
 same object, which excludes a race between a check for writes and the commit.
 
 Tolerating jobs on the copy was rejected. After `compact` and `gc` there, a paused collector may delete files that the

@@ -16,11 +16,11 @@ use zograph_table::{FileNamer, Layer, Run, TreeId};
 
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, decode_row};
 use crate::operations::{
-    JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES, MaintenanceOperation, Request,
-    RewriteWriter, check_length, validate_write_id,
+    BACKUP_JOB_KIND, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
+    MaintenanceOperation, Request, RewriteWriter, check_length, validate_write_id,
 };
 use crate::state::compute_order;
-use crate::{Branch, Error, ErrorCode, Result, Snapshot};
+use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
@@ -246,7 +246,32 @@ impl Branch {
     /// Aborts a job unless it has ended, and then fences its write ID. It is a `Conflict` if the job
     /// is a backup that has begun to publish.
     pub async fn abort_job(&self, id: JobId) -> Result<()> {
+        if self.0.scope.context.identity.get_database_id().is_none() {
+            // The first head tells whether the database is a backup.
+            self.read_head().await?;
+        }
+        // No job runs in a backup, and a committer would make it a database of its own.
+        if self.is_in_backup()
+            && !self.needs_fence(id).await?
+            && self.0.scope.context.identity.copy_status.confirm_backup(self.store()).await?
+        {
+            return Ok(());
+        }
         self.submit(Request::Job(JobOperation::Cancel(id))).await.map(drop)
+    }
+
+    /// Whether the job `id` has failed, and a resend of its request could still commit.
+    async fn needs_fence(&self, id: JobId) -> Result<bool> {
+        let JobStatus { kind, state, .. } = self.get_job(id).await?;
+        if kind == BACKUP_JOB_KIND || !matches!(state, JobState::Failed(_)) {
+            return Ok(false);
+        }
+        self.read_system_trees(|snapshot| async move {
+            Ok(JobOperation::find_undecided_write_id(&Transaction::new(snapshot), id)
+                .await?
+                .is_some())
+        })
+        .await
     }
 
     async fn close_job(&self, id: JobId, state: JobState) -> Result<()> {

@@ -87,11 +87,13 @@ impl Node {
         limit: usize,
     ) -> Result<Vec<(BranchName, Option<Error>)>> {
         if let Completion::Backup(_) = self.context.identity.copy_status.get_completion() {
-            // Completes a killed backup, whose new heads may not exist yet.
+            // Finds a killed backup, whose new heads may not exist yet.
             self.check_database().await?;
         }
+        let pending = self.context.identity.copy_status.get_pending_objects();
         let list = |prefix| list_names(self.store(), prefix, after, limit);
-        let (heads, mut markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
+        let (mut heads, mut markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
+        pending.add_names(&mut heads, after, limit);
         let head_keys: BTreeSet<_> = heads.iter().map(BranchName::head_key).collect();
         let last_key = head_keys.last().filter(|_| heads.len() == limit);
         markers.retain(|name| {

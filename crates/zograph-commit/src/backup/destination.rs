@@ -19,7 +19,7 @@ pub(super) struct PreviousHead {
     /// `None` if the head is lost.
     pub(super) content_hash: Option<u128>,
     /// `None` if the head is lost or damaged.
-    stored: Option<Arc<StoredHead>>,
+    pub(super) stored: Option<Arc<StoredHead>>,
 }
 
 pub(super) type PreviousHeads = BTreeMap<String, PreviousHead>;

@@ -12,6 +12,7 @@
 mod copier;
 mod cut;
 mod destination;
+mod repair;
 mod uploader;
 
 use std::collections::BTreeSet;
@@ -135,6 +136,9 @@ impl Node {
         options: BackupOptions,
     ) -> Result<BackupReport> {
         let source_id = self.check_database().await?;
+        if options.rescan {
+            repair::repair_marker(&destination, source_id).await?;
+        }
         let copy_id = reserve_database_id(&destination, source_id).await?;
         if copy_id == source_id {
             return Err(create_refusal("is the source itself, or a copy of it by another tool"));
@@ -215,6 +219,9 @@ impl Backup {
     }
 
     async fn run_attempt(&self) -> Result<Published> {
+        if self.options.rescan {
+            self.repair_state().await?;
+        }
         let state = publication::complete_publication(&self.destination).await?;
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
@@ -284,7 +291,7 @@ impl Backup {
         if !self.source.check_database().await?.is_copy() {
             return Ok(None);
         }
-        let state = publication::complete_publication(self.source.store()).await?;
+        let state = publication::read_state(self.source.store()).await?;
         Ok(state.filter(|state| state.phase != Phase::Detached))
     }
 

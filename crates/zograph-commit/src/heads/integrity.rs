@@ -132,6 +132,13 @@ impl HeadTracker {
     /// Checks the marker that must exist once `head` has a record.
     pub(crate) async fn verify_marker(&self, head: &Head) -> Result<()> {
         if head.state.position == 0
+            || self
+                .scope
+                .context
+                .identity
+                .copy_status
+                .get_pending_objects()
+                .has_head(self.scope.name())
             || read_marker(self.scope.store(), self.scope.name()).await? == Some(head.database_id)
         {
             return Ok(());

@@ -341,11 +341,12 @@ impl HeadTracker {
     async fn get_head_object(&self, is_hedged: bool) -> Result<Option<Object>> {
         let (store, key, start) =
             (self.scope.store(), self.scope.name().head_key(), Instant::now());
+        let pending = self.scope.context.identity.copy_status.get_pending_objects();
         let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
         *self.last_read_latency.lock() = start.elapsed();
         match object {
-            Ok(object) => Ok(Some(object)),
-            Err(StoreError::NotFound { .. }) => Ok(None),
+            Ok(object) => Ok(pending.resolve_object(key, Some(object))),
+            Err(StoreError::NotFound { .. }) => Ok(pending.resolve_object(key, None)),
             Err(error) => Err(error.into()),
         }
     }

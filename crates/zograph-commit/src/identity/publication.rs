@@ -1,10 +1,13 @@
 //! Replaces the heads of a backup's destination as one atomic step.
 //!
 //! Branches can merge each other, so no order of single swaps keeps a copy valid. A backup instead
-//! stores the new heads in *parts*, and commits by one swap of the *state* that names them. Whichever
-//! process then opens the copy completes the replacement. The first process that writes to the copy
-//! *detaches* it by a swap of the same state, so it never interleaves with a backup.
+//! stores the new heads in *parts*, and commits by one swap of the *state* that names them. Until
+//! it or the next writer has applied them, readers take the heads from the parts, so they need no put.
+//! The first process that writes to the copy *detaches* it by a swap of the same state, so it never
+//! interleaves with a backup.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -14,15 +17,16 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as AsyncMutex, OnceCell};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::{Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
+use zograph_store::{ETag, Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
 
 use crate::format::Head;
+use crate::name::HEAD_PREFIX;
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 
 const MAX_CONCURRENT_HEADS: usize = 256;
 
 const PREFIX: &str = "backup/";
-const STATE_KEY: &str = "backup/state";
+pub(crate) const STATE_KEY: &str = "backup/state";
 
 /// A part is closed once it exceeds this size.
 const PART_BYTES: usize = 1 << 20;
@@ -65,15 +69,47 @@ pub(crate) struct Replacement {
 /// What one process has done for a database that a backup created.
 #[derive(Default)]
 pub(crate) struct CopyStatus {
-    completion: Mutex<Completion>,
-    /// Held by the one task that completes a backup.
+    completion: Mutex<(Completion, PendingObjects)>,
+    /// Held by the one task that reads a backup.
     completion_lock: AsyncMutex<()>,
     detachment: OnceCell<()>,
     /// Whether the store has yet to pass the check of its put conditions.
     pub(crate) is_store_unchecked: AtomicBool,
 }
 
-/// The last backup that a process knows to have replaced all its heads.
+/// The replacements of a backup in the phase `Publishing`, by their keys.
+#[derive(Clone, Default)]
+pub(crate) struct PendingObjects(Arc<BTreeMap<String, Replacement>>);
+
+impl PendingObjects {
+    /// Returns the contents of `key` after the replacement. `stored` must have been read after this
+    /// value was obtained. The tag of a pending object matches no other contents.
+    pub(crate) fn resolve_object(&self, key: &str, stored: Option<Object>) -> Option<Object> {
+        let hash = || stored.as_ref().map(|object| hash_content(&object.bytes));
+        let Some(replacement) = self.0.get(key).filter(|it| it.old_hash == hash()) else {
+            return stored;
+        };
+        let etag = ETag(format!("{:032x}", hash_content(&replacement.bytes)));
+        Some(Object { bytes: replacement.bytes.clone(), etag, modified_ms: 0 })
+    }
+
+    /// Whether the head and the marker of `name` may not exist yet.
+    pub(crate) fn has_head(&self, name: &BranchName) -> bool {
+        self.0.contains_key(name.head_key())
+    }
+
+    /// Makes `names`, the first `limit` stored heads after `after`, those after the replacement.
+    pub(crate) fn add_names(&self, names: &mut Vec<BranchName>, after: Option<&str>, limit: usize) {
+        let after_key = after.map(|name| BranchName::format_key(HEAD_PREFIX, name));
+        let keys = self.0.keys().filter(|key| Some(*key) > after_key.as_ref());
+        names.extend(keys.filter_map(|key| BranchName::parse_head_key(key)));
+        names.sort_by(|left, right| left.head_key().cmp(right.head_key()));
+        names.dedup();
+        names.truncate(limit);
+    }
+}
+
+/// The last backup of which a process reads all heads.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Completion {
     #[default]
@@ -96,16 +132,24 @@ impl Completion {
 
 impl CopyStatus {
     pub(crate) fn get_completion(&self) -> Completion {
-        *self.completion.lock()
+        self.completion.lock().0
     }
 
-    /// Replaces `outdated` after completing the last backup, whose process may have been killed.
+    pub(crate) fn get_pending_objects(&self) -> PendingObjects {
+        self.completion.lock().1.clone()
+    }
+
+    /// Replaces `outdated` by the last backup, whose process may have been killed.
     pub(crate) async fn complete_backup(&self, store: &Store, outdated: Completion) -> Result<()> {
         let _guard = self.completion_lock.lock().await;
         if self.get_completion() == outdated {
-            let state = complete_publication(store).await?;
+            let (state, pending) = read_publication(store).await?;
             let state = state.filter(|state| state.phase != Phase::Detached);
-            *self.completion.lock() = state.map_or(Completion::Final, Completion::Backup);
+            let mut completion = self.completion.lock();
+            // This process may have detached the copy meanwhile.
+            if completion.0 == outdated {
+                *completion = (state.map_or(Completion::Final, Completion::Backup), pending);
+            }
         }
         Ok(())
     }
@@ -128,13 +172,15 @@ impl CopyStatus {
             if self.is_store_unchecked.load(Relaxed) {
                 store.check_put_conditions().await?;
             }
-            while let Some(state) =
-                complete_publication(store).await?.filter(|it| it.phase != Phase::Detached)
+            let phase = Phase::Detached;
+            while let state = complete_publication(store).await?
+                && state.is_none_or(|state| state.phase != phase)
             {
-                replace_state(store, Some(state), State { phase: Phase::Detached, ..state })
-                    .await?;
+                // A lost state is created, so that no rescan can repair it beside this writer.
+                let initial = State { generation: 1, nonce: 0, phase, tokens_hash: None };
+                replace_state(store, state, State { phase, ..state.unwrap_or(initial) }).await?;
             }
-            *self.completion.lock() = Completion::Final;
+            *self.completion.lock() = (Completion::Final, PendingObjects::default());
             Ok(())
         };
         self.detachment.get_or_try_init(detach).await.copied()
@@ -164,6 +210,18 @@ fn create_overtaken_error() -> Error {
 
 pub(crate) async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
     if read_state(store).await? == expected { Ok(()) } else { Err(create_overtaken_error()) }
+}
+
+/// Creates a state with `tokens_hash` where none exists, or over the `damaged` object.
+pub(crate) async fn restore_state(
+    store: &Store,
+    damaged: Option<Object>,
+    tokens_hash: Option<u128>,
+) -> Result<()> {
+    let nonce = store.runtime().generate_u64();
+    let bytes = encode_object(&State { generation: 1, nonce, phase: Phase::Complete, tokens_hash });
+    let old_hash = damaged.map(|object| hash_content(&object.bytes));
+    Replacement { key: STATE_KEY.to_owned(), old_hash, bytes }.apply(store).await.map(drop)
 }
 
 /// Applies all of `replacements`, or none if the state is no longer `previous`.
@@ -215,6 +273,35 @@ fn split_into_parts(replacements: Vec<Replacement>) -> Vec<Vec<Replacement>> {
     parts
 }
 
+/// Returns the state, and the replacements of one that is `Publishing`. It writes nothing.
+pub(crate) async fn read_publication(store: &Store) -> Result<(Option<State>, PendingObjects)> {
+    loop {
+        let state = read_state(store).await?;
+        let Some(state @ State { phase: Phase::Publishing { part_count }, .. }) = state else {
+            return Ok((state, PendingObjects::default()));
+        };
+        let read_parts = async {
+            let mut by_key = BTreeMap::new();
+            for index in 0..part_count {
+                let part = read_part(store, state, index).await?;
+                by_key.extend(part.into_iter().map(|it| (it.key.clone(), it)));
+            }
+            Ok::<_, Error>(PendingObjects(Arc::new(by_key)))
+        };
+        match read_parts.await {
+            Ok(pending) => return Ok((Some(state), pending)),
+            // A part is missing if another process has completed the publication.
+            Err(error) if read_state(store).await? == Some(state) => return Err(error),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn read_part(store: &Store, state: State, index: u64) -> Result<Vec<Replacement>> {
+    let key = format_part_key(state.generation, state.nonce, index);
+    Ok(decode_object(&key, &store.get(&key).await?.bytes)?)
+}
+
 /// Returns a state that is not `Publishing`, after applying the replacements of one that is.
 pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>> {
     loop {
@@ -247,9 +334,7 @@ async fn apply_parts(store: &Store, state: State, part_count: u64) -> Result<()>
         Ok::<_, Error>(())
     };
     for index in 0..part_count {
-        let key = format_part_key(state.generation, state.nonce, index);
-        let part: Vec<Replacement> = decode_object(&key, &store.get(&key).await?.bytes)?;
-        stream::iter(part)
+        stream::iter(read_part(store, state, index).await?)
             .map(apply)
             .buffer_unordered(MAX_CONCURRENT_HEADS)
             .try_collect::<()>()

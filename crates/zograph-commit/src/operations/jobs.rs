@@ -41,6 +41,16 @@ pub(crate) enum JobOperation {
 }
 
 impl JobOperation {
+    /// Returns the write ID that a cancellation of the job `id` must fence.
+    pub(crate) async fn find_undecided_write_id(
+        transaction: &Transaction,
+        id: JobId,
+    ) -> Result<Option<Bytes>> {
+        let key = encode_write_id_key(&id.encode_key());
+        let Some(write_id) = transaction.get(SETTING_TREE, &key).await? else { return Ok(None) };
+        Ok((!transaction.contains(WRITE_ID_TREE, &write_id).await?).then_some(write_id))
+    }
+
     pub(crate) fn creates_head(&self) -> bool {
         matches!(self, Self::Open { request, .. } if request.creates_branch)
     }
@@ -69,9 +79,7 @@ impl JobOperation {
                 let key = encode_write_id_key(&id.encode_key());
                 let write_id = transaction.get(SETTING_TREE, &key).await?;
                 check_cancellable(scope, transaction, *id, write_id.as_deref()).await?;
-                if let Some(write_id) = write_id
-                    && !transaction.contains(WRITE_ID_TREE, &write_id).await?
-                {
+                if let Some(write_id) = Self::find_undecided_write_id(transaction, *id).await? {
                     // A later job may hold the ID of one that has failed.
                     let text = String::from_utf8_lossy(&write_id);
                     free_write_id(scope, transaction, &text, true, now_ms)?;

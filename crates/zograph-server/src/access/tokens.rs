@@ -162,6 +162,7 @@ async fn edit_tokens(
     added_hash: Option<&SecretHash>,
     edit: impl Fn(&mut StoredTokens) -> Result<bool>,
 ) -> Result<()> {
+    node.store_pending_tokens().await?;
     let (store, edit, min_revision) = (node.store(), &edit, &AtomicU64::new(first_read.revision));
     let update = |stored: Option<StoredTokens>, may_be_applied: bool| async move {
         let old = stored.unwrap_or_default();

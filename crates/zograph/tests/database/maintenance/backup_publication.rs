@@ -10,7 +10,6 @@ use super::fixture::Cluster;
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "does not apply swaps")]
 async fn killed_backup_is_verified_and_restored_without_a_put() {
     let mut publishing_count = 0;
     for request_count in 1.. {
@@ -50,7 +49,6 @@ async fn killed_backup_is_verified_and_restored_without_a_put() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has been written to since")]
 async fn cancellation_of_an_ended_job_in_a_copy_does_not_end_its_backups() {
     let (source, writer) = Cluster::create(1).await;
     let job = writer.database.start_verification(Default::default()).await.unwrap();
@@ -64,7 +62,6 @@ async fn cancellation_of_an_ended_job_in_a_copy_does_not_end_its_backups() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "backup/state is damaged")]
 async fn rescan_repairs_the_state_and_the_marker_of_a_copy() {
     for key in ["backup/state", "branch-names/main"] {
         for (is_lost, is_written) in [(false, false), (true, false), (false, true), (true, true)] {
@@ -89,5 +86,40 @@ async fn rescan_repairs_the_state_and_the_marker_of_a_copy() {
             backup.assert_undamaged().await;
             assert_eq!(dump_database(&backup).await, dump_database(&source).await);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rescan_refuses_a_copy_that_has_lost_its_state_and_a_written_head() {
+    let (source, writer) = create_source(1).await;
+    let backup = source.create_empty_store();
+    try_backup(&source, &backup).await.unwrap();
+    backup.start_process().commit("fork", json!([upsert_file("own", 1)])).await;
+    backup.objects.delete(&["backup/state".to_owned(), "heads/fork".to_owned()]).await.unwrap();
+    let result = run_backup(&writer, &backup.start_process(), RESCAN).await;
+    assert_error(result, ErrorCode::Conflict, "choose an empty one");
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_in_a_copy_without_a_state_excludes_a_concurrent_rescan() {
+    for request_count in 1.. {
+        let (source, writer) = Cluster::create(1).await;
+        let backup = source.create_empty_store();
+        try_backup(&source, &backup).await.unwrap();
+        writer.commit("main", json!([upsert_file("new", 1)])).await;
+        backup.objects.delete(&["backup/state".to_owned()]).await.unwrap();
+        let copy = backup.start_process();
+        let mut commit = Box::pin(copy.commit("main", json!([upsert_file("own", 1)])));
+        if !copy.pause_during(request_count, &mut commit).await {
+            break;
+        }
+        let _ = run_backup(&writer, &backup.start_process(), RESCAN).await;
+        copy.resume();
+        commit.await;
+        assert_error(
+            try_backup(&source, &backup).await,
+            ErrorCode::Conflict,
+            "has been written to",
+        );
     }
 }

@@ -1,0 +1,57 @@
+//! Rewrites the objects that identify a backup, if they are lost or damaged.
+
+use zograph_store::{Store, StoreError, decode_object};
+
+use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
+use crate::format::{DatabaseId, StoredHead};
+use crate::identity::publication::{self, STATE_KEY, State, hash_content, read_optional_object};
+use crate::identity::read_marker;
+use crate::{BranchName, MAIN_BRANCH, Result, register_branch};
+
+/// Rewrites the marker of `main`, if its head shows that `destination` is a copy of `source_id`.
+pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) -> Result<()> {
+    let main = BranchName::new(MAIN_BRANCH)?;
+    if read_marker(destination, &main).await?.is_none()
+        && let Some(object) = read_optional_object(destination, main.head_key()).await?
+        && let Ok(stored) = StoredHead::decode(main.head_key(), object.bytes, object.etag)
+        && stored.head.database_id.is_copy_of(source_id)
+    {
+        register_branch(destination, &main, stored.head.database_id).await?;
+    }
+    Ok(())
+}
+
+impl Backup {
+    /// Rewrites the state, unless the heads or the tokens show that the copy has been written to.
+    pub(super) async fn repair_state(&self) -> Result<()> {
+        // In this order, because the state of a first backup precedes its heads.
+        if self.read_previous_heads(false).await?.is_empty() {
+            return Ok(());
+        }
+        let object = read_optional_object(&self.destination, STATE_KEY).await?;
+        let decoded = object.as_ref().map(|it| decode_object::<State>(STATE_KEY, &it.bytes));
+        if !matches!(decoded, None | Some(Err(StoreError::Damaged { .. }))) {
+            return Ok(());
+        }
+        let previous = self.read_previous_heads(true).await?;
+        if let Some((name, _)) = previous.iter().find(|(_, head)| head.stored.is_none()) {
+            return Err(create_refusal(&format!(
+                "has lost both {STATE_KEY} and the head of branch {name:?}, and may have commits \
+                 of its own"
+            )));
+        }
+        self.check_continuity(&previous, &cut::read_cut(&self.source).await?).await?;
+        let (tokens_hash, last_backup, (source_tokens, _)) = futures::try_join!(
+            self.read_tokens_hash(),
+            read_optional_object(&self.destination, LAST_BACKUP_KEY),
+            self.source.read_tokens_object(),
+        )?;
+        let last_state = last_backup.and_then(|it| decode_object(LAST_BACKUP_KEY, &it.bytes).ok());
+        let last_hash = last_state.and_then(|state: State| state.tokens_hash);
+        let source_hash = source_tokens.map(|object| hash_content(&object.bytes));
+        if ![None, last_hash, source_hash].contains(&tokens_hash) {
+            return Err(create_written_error());
+        }
+        publication::restore_state(&self.destination, object, tokens_hash.or(last_hash)).await
+    }
+}

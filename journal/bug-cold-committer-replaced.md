@@ -12,3 +12,7 @@
 - **Attempt that failed:** Shortening the queue only after a wait in it. Each successor was replaced before that.
 - **Cost:** After a failover that takes over 3 s, writes are `throttled` that would have committed a second later.
 - **Test:** `crates/zograph-commit/tests/commit/cold_cache.rs`.
+- **Open:** With 48 servers on two cores, resends still collapse the branch after a failover. Request threads took 78% of the cores,
+  mostly for refusals, and the commit threads 12%. With all other threads set to `nice` 10 from outside, one run recovered within
+  8 s. That is not built: it has [delayed reads](read-admission.md) before. The slowest write after the loss of both standbys
+  then fell only from 4.3 to 3.7 s, in one run each.

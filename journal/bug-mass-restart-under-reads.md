@@ -17,8 +17,7 @@ refuses what they do not answer. A committer without inherited followers holds t
 and a successor keeps a limit that was refusing reads.
 
 **Cost.** If nobody writes after a committer has died, the first read of a server that has not loaded the branch waits 1 to 3.5 s.
-Reads are refused for some seconds after a cold start. A new server that is cut off from a busy branch answers 429 for 10 s before it
-reads for itself.
+Reads are refused for some seconds after a cold start.
 
 **Test.** `new_servers_under_reads_wait_for_followers_instead_of_loading_the_branch`,
 `the_limit_of_a_cold_start_outlasts_its_congestion_and_then_reaches_the_demand`.
@@ -27,3 +26,4 @@ reads for itself.
 and 31 s in four runs, against 2.1 and 4.5 s in two runs of a build without it. The runs of 10.4 and 31 s shared the machine with other work, and the builds
 differ in other fixes too. Reads were refused for 20 to 30 s. Fewer servers read blocks themselves in three of the runs (9 to 33, against 70 and 100). The
 cause is not isolated. `test_commits_continue_after_restart_of_all_servers_under_reads` remains an expected failure.
+One later run on eight otherwise idle cores passed: the slowest commit took 2.9 s, and reads were refused for about 9 s.

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 
 /// Lines that arrive while this much is queued are dropped, and counted.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
-/// An exit waits for the queued lines while the output accepts a line in this time.
+/// An exit waits for the queued lines for at most this long.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -61,13 +61,11 @@ impl LogQueue {
         }
     }
 
-    /// Ignores later lines, and waits for the queued ones unless the output has stalled.
+    /// Ignores later lines, and waits for the queued ones for at most `FLUSH_TIMEOUT`.
     pub(crate) fn close(&self) {
         let mut state = self.state.lock();
         state.is_closed = true;
-        while state.queued_bytes > 0
-            && !self.departure.wait_for(&mut state, FLUSH_TIMEOUT).timed_out()
-        {}
+        self.departure.wait_while_for(&mut state, |state| state.queued_bytes > 0, FLUSH_TIMEOUT);
     }
 }
 
@@ -111,6 +109,28 @@ mod tests {
             reader.read_exact(&mut line)?;
             assert_eq!(line, [index as u8; 1 << 10]);
         }
+        Ok(())
+    }
+
+    struct SlowOutput;
+
+    impl Write for SlowOutput {
+        fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+            std::thread::sleep(FLUSH_TIMEOUT / 10);
+            Ok(line.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn an_exit_does_not_wait_for_all_lines_of_a_slow_output() -> io::Result<()> {
+        let queue = LogQueue::start(SlowOutput)?;
+        (0..100).try_for_each(|_| (&*queue).write_all(b"line"))?;
+        queue.close();
+        assert!(queue.state.lock().queued_bytes > 0);
         Ok(())
     }
 }

@@ -143,10 +143,11 @@ impl Forwarder {
     }
 
     /// Whether the branch's reads could run locally if no process got an answer from a follower.
-    fn allows_local_reads(&self, roster: &Roster) -> bool {
+    /// `is_cut_off` says that the followers' silence has another cause than their load.
+    fn allows_local_reads(&self, roster: &Roster, is_cut_off: bool) -> bool {
         let is_warm = self.first_forward.get().is_some_and(|it| it.elapsed() >= WARM_UP_DURATION);
         let is_limited = roster.reads_per_s as f64 > roster.max_reads_per_s;
-        match is_warm && !is_limited {
+        match is_cut_off || is_warm && !is_limited {
             true => roster.reads_per_s <= MAX_LOCAL_READS_PER_S,
             // New processes have not yet reported their rates.
             false => {
@@ -314,7 +315,10 @@ impl Reader {
                 Outcome::Answered(result) => return Some(result),
                 Outcome::Local => return None,
                 Outcome::Unreachable if self.is_isolated(&stored.head, &roster, start) => {
-                    if !self.forwarder.allows_local_reads(&roster) {
+                    // An overloaded committer that is silent for this long would have been replaced.
+                    let is_cut_off = self.peers.committer.is_unreachable(stored.head.epoch)
+                        && !self.is_congested();
+                    if !self.forwarder.allows_local_reads(&roster, is_cut_off) {
                         return Some(Err(self.refuse_read()));
                     }
                     break;
@@ -430,7 +434,7 @@ impl Reader {
         }
         if overload_count > fault_count
             || fault_count > 0
-                && (!forwarder.allows_local_reads(roster)
+                && (!forwarder.allows_local_reads(roster, false)
                     || roster.reads_per_s > MAX_COLD_LOCAL_READS_PER_S
                         && self.heads.read_recent_head(POLL_INTERVAL).await.is_ok()
                         && self.is_congested())

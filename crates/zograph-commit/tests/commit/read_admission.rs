@@ -348,3 +348,27 @@ async fn the_sides_of_a_partition_do_not_exceed_the_limit_of_the_store_for_the_h
     }
     Ok(())
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_server_of_a_busy_branch_that_is_cut_off_reads_locally() -> Result<()> {
+    const SERVER_COUNT: usize = 40;
+    let cluster = start_cluster(SERVER_COUNT + 1).await?;
+    let read_without_peers = async {
+        sleep(Duration::from_secs(3)).await;
+        let branch = cluster.get_main(SERVER_COUNT)?;
+        branch.read_head().await?;
+        let forward_read = || branch.forward_read(ReadRoute::default(), || Some("k0".into()));
+        assert!(forward_read().await.transpose()?.is_some());
+        cluster.disconnect(SERVER_COUNT, false, true);
+        let start = Instant::now();
+        assert!(forward_read().await.transpose()?.is_none());
+        assert!(start.elapsed() < Duration::from_secs(4), "{:?}", start.elapsed());
+        Ok(())
+    };
+    let (commits, _, read) = tokio::join!(
+        run_increments(&cluster, 0..SERVER_COUNT, 100.0, 800, 100),
+        offer_steady_reads(&cluster, SERVER_COUNT, 500, 8),
+        read_without_peers
+    );
+    commits.and(read)
+}

@@ -20,3 +20,5 @@ received 400 KB or more. One that ignores the end of its connection delays it by
 
 **Tests.** `http2::exit_delivers_a_response_that_is_still_in_the_send_buffer`, `http2::exit_waits_for_a_client_that_still_sends_frames`,
 `http2::exit_waits_for_a_client_that_has_acknowledged_the_goaway`.
+
+**Expected to fail.** `http2::exit_delivers_a_response_to_a_client_that_is_silent_for_20_s` shows what remains.

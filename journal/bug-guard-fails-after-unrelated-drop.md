@@ -7,3 +7,4 @@
 - **Cost:** One small catalog row for each empty table in such a commit; earlier releases ignore it.
 - **Open:** The guard still fails if its version precedes a removal by an earlier release. That release stored the same trees whether or not the empty table lost rows in the same commit, so passing the guard could accept a stale write. Only a replay of the log could tell, which a guard cannot wait for. A retry with the present version succeeds.
 - **Test:** `load::serial_orders::unchanged_since_holds_for_an_empty_table_while_other_tables_lose_their_rows`, and `..._after_an_adopting_merge`.
+- **Expected to fail:** `test_guard_of_empty_table_holds_after_drop_by_earlier_release` shows what remains.

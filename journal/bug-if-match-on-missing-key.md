@@ -18,3 +18,5 @@ into which an operator has put an earlier head back, which must be served. The i
 **Cost.** One more put at start-up. On such a store, one get before each swap.
 
 **Tests.** `a_swap_does_not_create_a_lost_object_on_a_store_that_would`, `a_swap_is_not_sent_long_after_its_check_of_existence`.
+
+**Expected to fail.** `test_delayed_swap_does_not_replace_lost_head` shows what remains.

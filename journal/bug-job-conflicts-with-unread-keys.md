@@ -8,3 +8,4 @@
   rows that it has really read keep changing.
 - **Test:** `a_job_lands_beside_writes_between_the_keys_that_it_has_read` in
   `crates/zograph/tests/database/queries/large_jobs.rs`.
+- **Expected to fail:** `test_update_job_lands_while_rows_that_it_reads_change` shows what remains.

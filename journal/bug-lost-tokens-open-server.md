@@ -18,3 +18,5 @@ a record in its log would make every server without tokens load `main` before it
 
 **Tests.** `revocation::lost_tokens_are_damage_also_if_an_earlier_release_created_them`,
 `revocation::verification_reports_damaged_and_lost_tokens`, `revocation::backup_that_has_lost_its_tokens_is_not_open`.
+
+**Expected to fail.** `test_loss_of_tokens_and_their_marker_does_not_open_server` shows what remains.

@@ -7,3 +7,4 @@
 - **Cost and limits:** it reads the log and the versions around those commits. The refusal remains if at every level they have
   expired, or include a merge that resolved a conflict; a resolution with the key ends it.
 - **Tests:** `schema_merges/several_bases.rs`: `two_branches_merge_crosswise_for_many_rounds`.
+- **Expected to fail:** `row_of_one_writer_merges_after_many_rounds_with_other_conflicts` shows what remains.

@@ -13,3 +13,5 @@ second.
 **Cost.** One more peer call for a fork. A busy branch gives at most 36 forks a second, and 9 while calls to its committer queue.
 
 **Test.** `only_the_committer_of_a_busy_branch_paces_its_forks`.
+
+**Expected to fail.** `test_simultaneous_forks_do_not_delay_commits` shows what remains.

@@ -7,3 +7,4 @@
   alternative of a choice, the rows before it and the time. The digest covers only the later rows, so the cursor also has the commit's ID.
 - **Cost:** A stream in batches also loads the keys of the scanned table. Other plans and earlier cursors still skip by count.
 - **Test:** `batches::checkpoints` of `zograph-query`, and `a_continuation_does_not_compute_the_delivered_rows_again`.
+- **Expected to fail:** `a_continuation_with_random_values_does_not_compute_the_delivered_rows_again` shows what remains.

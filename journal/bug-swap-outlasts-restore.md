@@ -21,3 +21,5 @@ the loss of an acknowledged commit's intent leaves, and going back would undo th
 **Cost.** A get of one byte for each such intent, in the background.
 
 **Test.** `a_swap_that_outlasts_a_restore_leaves_its_commit_readable`.
+
+**Expected to fail.** `test_swap_of_killed_server_leaves_restored_branch_readable` shows what remains.

@@ -27,3 +27,5 @@ version and the database's ID: it has the same bytes whichever commit had that v
 
 **Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`,
 `a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`.
+
+**Expected to fail.** `test_feed_cursor_of_earlier_release_skips_no_commit_after_restore` shows what remains.

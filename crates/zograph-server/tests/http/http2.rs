@@ -73,9 +73,8 @@ async fn exit_waits_for_an_unsent_response_but_not_for_an_idle_connection() {
     timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
 }
 
-#[tokio::test]
-async fn exit_delivers_a_response_that_is_still_in_the_send_buffer() {
-    let mut server = TestServer::start().await;
+/// Requests a response that exceeds the receive buffer, and reads its headers.
+async fn request_large_response(server: &TestServer) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(16 << 10).unwrap();
     let address = server.url.trim_start_matches("http://").parse().unwrap();
@@ -88,18 +87,43 @@ async fn exit_delivers_a_response_that_is_still_in_the_send_buffer() {
     let headers = b"\x82\x86\x04\x0d/openapi.json\x01\x09localhost";
     write_frame(&mut stream, HEADERS_TYPE, 5, 1, headers).await;
     while read_frame(&mut stream).await.0 != HEADERS_TYPE {}
-    server.stop_sender.take();
-    sleep(Duration::from_secs(2)).await;
+    stream
+}
+
+async fn read_large_response(mut stream: TcpStream) {
     // A closed socket would answer this with a reset, and discard its send buffer.
-    write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 0, &increment).await;
+    write_frame(&mut stream, WINDOW_UPDATE_TYPE, 0, 0, &(1u32 << 24).to_be_bytes()).await;
     let mut body = Vec::new();
     while serde_json::from_slice::<serde_json::Value>(&body).is_err() {
         if let (DATA_TYPE, payload) = read_frame(&mut stream).await {
             body.extend(payload);
         }
     }
-    drop(stream);
+}
+
+#[tokio::test]
+async fn exit_delivers_a_response_that_is_still_in_the_send_buffer() {
+    let mut server = TestServer::start().await;
+    let stream = request_large_response(&server).await;
+    server.stop_sender.take();
+    sleep(Duration::from_secs(2)).await;
+    read_large_response(stream).await;
     timeout(Duration::from_secs(15), &mut server.task).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "ConnectionReset")]
+async fn exit_delivers_a_response_to_a_client_that_is_silent_for_20_s() {
+    let mut server = TestServer::start().await;
+    let stream = request_large_response(&server).await;
+    server.stop_sender.take();
+    for _ in 0..40 {
+        sleep(Duration::from_millis(10)).await;
+        pause();
+        advance(Duration::from_millis(500)).await;
+        resume();
+    }
+    read_large_response(stream).await;
 }
 
 #[tokio::test]

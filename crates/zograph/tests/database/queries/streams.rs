@@ -276,7 +276,19 @@ async fn a_continuation_does_not_compute_the_delivered_rows_again() {
         }
         assert!(values == expected, "{query}");
     }
-    let request = QueryRequest::new("UNWIND range(1, 9000000) AS n RETURN n").into();
+    check_continuation_cost(&harness, "UNWIND range(1, 9000000) AS n RETURN n").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "slices, and at first")]
+async fn a_continuation_with_random_values_does_not_compute_the_delivered_rows_again() {
+    let query = "UNWIND range(1, 9000000) AS n WITH n WHERE rand() < 2 RETURN n";
+    check_continuation_cost(&Harness::create(1).await, query).await;
+}
+
+/// Checks that a continuation after 10 batches takes under three times the work of the first batch.
+async fn check_continuation_cost(harness: &Harness, query: &str) {
+    let request = QueryRequest::new(query).into();
     let (stream, first_count) =
         count_time_slices(harness.database.open_query_stream(&request)).await;
     let mut stream = stream.unwrap();

@@ -23,4 +23,4 @@ A model reviewer listed twenty such places. This is the state of each in 0.2.0.
 | One memory limit | The exceptions are known issues. The disk cache's index is outside `--cache-mib`, as the manual says |
 | Streams of any size | A continuation [no longer times out](bug-stream-continuation-times-out.md). The introduction names the limit on sorting and grouping |
 | A hidden merge base | Both pages say null with `is_base_hidden` |
-| A timed-out write | Both pages give exit code 2 for a 413 and 7 for a 504. Asking the status would take as long as the write, and so defeat the timeout |
+| A timed-out write | Both pages give exit code 7. Asking the status would take as long as the write, and so defeat the timeout |

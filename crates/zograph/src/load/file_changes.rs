@@ -9,6 +9,7 @@
 //!
 //! A small index, and a file that a guard names, are never kept: the import is planned again.
 //! Neither is a file that has got an older generation, whose guard would fail after the import.
+//! The new plan still keeps the other files that have changed since the first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ use zograph_graph::{Direction, TableSchema, create_row_error, is_lower_value, ru
 use zograph_table::Entry;
 
 use super::kept_files::FILE_GROUP_LENGTH;
-use super::plan::TablePlan;
+use super::plan::{TableMode, TablePlan};
 use super::publish::{ImportKind, LoadResult};
 use super::reconcile::{Reconciler, request_catch_up};
 use super::scip::is_deletion_marker;
@@ -75,6 +76,8 @@ pub(super) struct FileChanges {
     annotated: BTreeSet<Bytes>,
     /// Changed in any other way.
     edited: BTreeSet<Bytes>,
+    /// The changes precede the base of the plan, which overwrites the files that it must.
+    precedes_plan: bool,
     writers: BTreeMap<u64, Writer>,
     /// The columns that the `less_than` guards of `writers` name.
     generation_columns: BTreeSet<String>,
@@ -124,6 +127,9 @@ impl Reconciler<'_> {
         for change in changes {
             // Every table of the code graph has its file in its key.
             let file = schema.extract_owner_key(&change.key, &[])?.unwrap_or(change.key.clone());
+            if self.file_changes.precedes_plan && scope.must_overwrite(&file) {
+                continue;
+            }
             let is_pruned = |value| scope.prunes_file(schema, &file, value);
             let file_value = change.value.as_deref().filter(|_| is_file);
             if scope.contains_file(&file) || file_value.map_or(Ok(false), is_pruned)? {
@@ -196,22 +202,51 @@ impl Reconciler<'_> {
             return Err(self.create_file_conflict(key));
         }
         let files = self.plan.get_table(scope.files)?.clone();
-        self.check_generations(&files, &kept, &generation_columns).await?;
+        if let Some(key) = self.list_older_files(&files, &kept, &generation_columns).await?.first()
+        {
+            return Err(self.create_file_conflict(key).with_new_plan_request());
+        }
         self.keep_added_columns(&files, annotated.difference(&kept).cloned().collect()).await?;
         self.keep_files(kept).await
     }
 
-    /// Asks for a new plan if one of the files `keys` has a lower value than the import gives it,
+    /// Makes a repeated plan keep the files that commits have imported or deleted between
+    /// `first_version`, the base of the import's first plan, and its own base.
+    pub(super) async fn keep_earlier_files(mut self, first_version: u64) -> Result<()> {
+        let Some(scope) = self.plan.import.as_ref().filter(|it| !it.is_small) else {
+            return Ok(());
+        };
+        let files = self.plan.get_table(scope.files)?.clone();
+        let tables = self.plan.tables.values().filter(|table| table.mode == TableMode::Imported);
+        let mut tables = Vec::from_iter(tables.cloned());
+        tables.sort_by_key(|table| table.schema.is_edge());
+        let base_version = std::mem::replace(&mut self.plan.checked_version, first_version);
+        self.file_changes.precedes_plan = true;
+        for table in &tables {
+            self.check_changed_rows(table).await?;
+        }
+        self.plan.checked_version = base_version;
+        let FileChanges { kept, edited, generation_columns, .. } =
+            std::mem::take(&mut self.file_changes);
+        if let Some(key) = edited.difference(&kept).next() {
+            return Err(self.create_file_conflict(key));
+        }
+        let older_keys = self.list_older_files(&files, &kept, &generation_columns).await?;
+        self.keep_files(&kept - &older_keys).await?;
+        self.upload_patch().await
+    }
+
+    /// Lists those of the files `keys` that have a lower value than the import gives them,
     /// in one of `generation_columns` or, for a deletion marker, in any column of `file_values`.
-    async fn check_generations(
+    async fn list_older_files(
         &self,
         files: &TablePlan,
         keys: &BTreeSet<Bytes>,
         generation_columns: &BTreeSet<String>,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<Bytes>> {
         let current = self.schema.get_table_by_id(files.schema.id)?;
         let own_columns = ScipTable::File.define_table("").columns;
-        let mut columns = Vec::new();
+        let (mut columns, mut older_keys) = (Vec::new(), BTreeSet::new());
         for (position, column) in files.schema.columns.iter().enumerate() {
             if !files.omissions.is_always_omitted(position)
                 && own_columns.iter().all(|own| own.name != column.name)
@@ -220,7 +255,7 @@ impl Reconciler<'_> {
             }
         }
         if columns.is_empty() {
-            return Ok(());
+            return Ok(older_keys);
         }
         for keys in Vec::from_iter(keys.iter().cloned()).chunks(FILE_GROUP_LENGTH) {
             for row in self.read_imported_rows(&files.schema, keys).await? {
@@ -237,12 +272,12 @@ impl Reconciler<'_> {
                             &files.schema.decode_column(loaded_position, key, loaded)?,
                         )
                     {
-                        return Err(self.create_file_conflict(key).with_new_plan_request());
+                        older_keys.insert(key.clone());
                     }
                 }
             }
         }
-        Ok(())
+        Ok(older_keys)
     }
 
     /// Returns the conflict for the file `key`. It asks for a new plan if the import must overwrite

@@ -139,15 +139,23 @@ impl LoadWrite {
     ) -> Result<LoadResponse> {
         let outcome = async {
             let mut content = prepare_with_progress(&job, &progress, content).await?;
-            let mut plan_count = 0;
+            let (mut plan_count, mut first_base) = (0, None);
             loop {
                 let import = match &content {
                     OpenContent::Tables(..) => None,
                     OpenContent::Scip(import) => Some(import.clone()),
                 };
                 let build = self.build_load(&job, content, resources.clone(), progress.clone());
-                let (context, plan, digest) = prepare_with_progress(&job, &progress, build).await?;
+                let (context, mut plan, digest) =
+                    prepare_with_progress(&job, &progress, build).await?;
                 plan_count += 1;
+                let checked = &*first_base.get_or_insert_with(|| context.base.clone());
+                if plan_count > 1 {
+                    let site = Site::Loader { checked, namer: &context.namer };
+                    let reconciler =
+                        Reconciler::new(&mut plan, &context.base, &context.schema, site);
+                    Box::pin(reconciler.keep_earlier_files(checked.version())).await?;
+                }
                 let is_small = plan.import.as_ref().is_some_and(|scope| scope.is_small);
                 progress.start_phase("publishing", None);
                 job.set_progress("publishing", 0, None);

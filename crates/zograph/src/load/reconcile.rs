@@ -214,7 +214,7 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
-    async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
+    pub(super) async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
         let (tree, version) = (table.schema.get_primary_tree(), self.plan.checked_version);
         let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
         let has_lost_tombstones = self.snapshot.get_purged_version(tree) > version;
@@ -512,7 +512,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// In the loading process, moves the corrections into runs of the plan.
-    async fn upload_patch(&mut self) -> Result<()> {
+    pub(super) async fn upload_patch(&mut self) -> Result<()> {
         let Site::Loader { namer, .. } = self.site else { return Ok(()) };
         let tables = self.snapshot.tables();
         self.patch_bytes = 0;

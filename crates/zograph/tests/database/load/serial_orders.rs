@@ -611,3 +611,43 @@ async fn a_large_import_does_not_write_the_edges_of_kept_files() {
     let request = json!({"branch": BRANCH, "preconditions": [guard], "mutations": []});
     harness.database.commit(parse(request)).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_that_starts_again_still_keeps_the_other_files() {
+    let mark_deleted = |path: &str, generation: i32| {
+        let row = json!({"path": path, "repository": "repo", "content_hash": "deleted", "generation": generation});
+        Step::Mutations(json!([
+            {"op": "delete", "table": "File", "key": {"path": path}},
+            {"op": "insert", "table": "File", "row": row},
+        ]))
+    };
+    let guard =
+        json!({"table": "File", "key": {"path": "repo/a.py"}, "less_than": {"generation": 5}});
+    for is_guarded in [false, true] {
+        let create_load = || LoadRequest {
+            preconditions: Vec::from_iter(is_guarded.then(|| parse(guard.clone()))),
+            ..create_generation(
+                &["a.py", "b.py"],
+                5,
+                json!({"file_values": {"generation": 5}}),
+                true,
+            )
+        };
+        let import = create_import_step("b.py", 6, json!({"file_values": {"generation": 6}}));
+        for (name, step) in [("an import", import), ("a marker", mark_deleted("repo/b.py", 6))] {
+            let harness = create_harness(&list_code_setup()).await;
+            let steps = [mark_deleted("repo/a.py", 4), step];
+            let response = run_load_beside(&harness, create_load(), &steps).await.unwrap();
+            assert_eq!(response.kept.kept_files, ["repo/b.py"], "{name}");
+            let serial = create_harness(&list_code_setup()).await;
+            run_steps(&serial, &steps[..1]).await;
+            serial
+                .database
+                .load(LoadRequest { branch: BRANCH.into(), ..create_load() })
+                .await
+                .unwrap();
+            run_steps(&serial, &steps[1..]).await;
+            assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await, "{name}");
+        }
+    }
+}

@@ -23,7 +23,20 @@ const MAX_SMALL_QUERY_BYTES: usize = MEBIBYTE;
 
 /// Returns the memory that `rows` would take if they shared no values.
 pub fn measure_rows(rows: &[Vec<Value>]) -> usize {
-    rows.iter().flatten().map(Value::get_size).sum()
+    rows.iter().flatten().map(|value| value.get_size() + measure_entity_columns(value)).sum()
+}
+
+/// Returns the size of the loaded columns of the entities in `value`, which `get_size` omits.
+fn measure_entity_columns(value: &Value) -> usize {
+    match value {
+        Value::Node(entity) | Value::Relationship(entity) => {
+            entity.row.get().map_or(0, |row| row.values.iter().map(Value::get_size).sum())
+        }
+        Value::List(_) | Value::Map(_) | Value::Path(_) => {
+            value.list_children().map(measure_entity_columns).sum()
+        }
+        _ => 0,
+    }
 }
 
 /// The counters of one query.

@@ -133,6 +133,19 @@ async def test_streams_of_large_rows_stay_within_limit(cluster):
     await check_memory_limit(cluster, server, workload)
 
 
+async def test_streams_of_large_nodes_stay_within_limit(cluster):
+    """JSON takes six bytes for each control character in a column of a returned node."""
+    await cluster.start_emulator()
+    writer = await cluster.start_server()
+    await writer.commit_mutations(create_table("File", text="string"))
+    await writer.commit_mutations(create_upsert("File", 1, text="\x02" * 1_000_000))
+    await writer.stop_process()
+    server = await start_limited_server(cluster)
+    query = "MATCH (n:File) RETURN n, [i IN range(1, 6) | {node: n}]"
+    workload = send_concurrently(cluster, server, 40, "POST", "/v1/query-stream", query=query)
+    await check_memory_limit(cluster, server, workload)
+
+
 async def test_concurrent_pins_stay_within_limit(cluster):
     await cluster.start_emulator()
     writer = await cluster.start_server()

@@ -10,4 +10,5 @@
   all threads. On a server, such loads wait for each other.
 - **What remains:** A thread that is alone never waits for an input. So a row group that needs nearly all the memory for decoding can run
   beside the large footer or window of another file.
+- **Later:** Taking the whole share [stalled loads](bug-large-footer-stalls-load.md).
 - **Test:** `large_footers_and_windows_are_reserved_for_one_input_at_a_time`.

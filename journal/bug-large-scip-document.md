@@ -6,6 +6,7 @@
 - **Fix:** The pass that lists the documents estimates the memory of each from its messages, symbols and path, without buffering
   it. An import reserves that from the memory for decoding, or fails with `limit_exceeded` before it decodes anything. The list of
   documents has a limit too.
-- **Cost:** A file beyond about 500,000 references needs more than the default memory for decoding. The listing reads every
+- **Cost:** A file beyond about 500,000 references needs more than the default memory for decoding
+  ([since raised](bug-scip-document-limit-regression.md)). The listing reads every
   occurrence.
 - **Test:** `test_large_scip_document_stays_within_limit` in `tests/known_issues/test_memory.py`.

@@ -194,6 +194,69 @@ async def test_large_scip_document_stays_within_limit(cluster):
     await check_memory_limit(cluster, server, run_job(server, "/v1/loads", write_id="w", **fields))
 
 
+@pytest.mark.parametrize(("memory_mib", "occurrence_count"), [(512, 400_000), (2048, 600_000)])
+async def test_large_scip_document_is_imported(cluster, memory_mib, occurrence_count):
+    """The second import also holds the stored edges of the document."""
+    await cluster.start_emulator()
+    server = await cluster.start_server("--memory-mib", memory_mib)
+    for edge_count in (occurrence_count, occurrence_count - 1):
+        content = base64.b64encode(gzip.compress(encode_scip_index(1, edge_count), 1)).decode()
+        fields = {"scip": {"repository": "a"}, "inputs": [{"name": "a.scip", "content": content}]}
+        [response] = await run_job(server, "/v1/loads", write_id=str(edge_count), **fields)
+        assert response.body.get("state") == "succeeded", response.body
+        assert read_peak_mib(server) <= memory_mib
+    query = "MATCH ()-[edge:References]->() RETURN count(edge)"
+    result = await server.require_success("POST", "/v1/query", query=query)
+    assert result["rows"] == [[occurrence_count - 1]]
+
+
+def start_server_without_arenas(cluster):
+    """Starts a server that allocates as one does whose arenas are full."""
+    cluster.environment["MIMALLOC_DISALLOW_ARENA_ALLOC"] = "0" if cluster.is_control else "1"
+    return cluster.start_server("--memory-mib", 2048)
+
+
+def list_mappings(server):
+    return Path(f"/proc/{server.process.pid}/maps").read_text().splitlines()
+
+
+def read_data_segment_mib(server):
+    status = Path(f"/proc/{server.process.pid}/status").read_text()
+    return int(re.findall(r"VmData:\s+(\d+) kB", status)[0]) >> 10
+
+
+async def test_freed_blocks_do_not_grow_data_segment(cluster):
+    """A server refuses large requests while its data segment is near `ulimit -d`."""
+    await cluster.start_emulator()
+    server = await start_server_without_arenas(cluster)
+    initial_mib = read_data_segment_mib(server)
+    query = "UNWIND range(1, 100) AS i RETURN max(size($text + toString(i)))"
+    parameters = {"text": "a" * 600_000}
+    for _ in range(30):
+        await server.require_success("POST", "/v1/query", query=query, parameters=parameters)
+    growth_mib = read_data_segment_mib(server) - initial_mib
+    check_behavior(growth_mib < 96, f"the data segment grew by {growth_mib} MiB")
+
+
+async def test_mapping_count_fits_default_limit(cluster):
+    """Extrapolates to the 9 GiB that are outside the arenas with `--memory-mib 16384`."""
+    default_max_map_count, unreserved_mib = 65_530, 9 << 10
+    await cluster.start_emulator()
+    server = await start_server_without_arenas(cluster)
+    fields = {"query": "RETURN size($rows)", "parameters": {"rows": [{"id": 1}] * 990_000}}
+    samples = [(read_data_segment_mib(server), len(list_mappings(server)))]
+    task = cluster.start_task(server.send_request("POST", "/v1/query", **fields))
+    while not task.done():
+        await asyncio.wait([task], timeout=0.02)
+        samples.append((read_data_segment_mib(server), len(list_mappings(server))))
+    await task
+    growth_mib, mapping_count = (max(values) - values[0] for values in zip(*samples, strict=True))
+    check_behavior(
+        growth_mib < 128 or mapping_count / growth_mib * unreserved_mib < default_max_map_count,
+        f"{mapping_count} mappings for {growth_mib} MiB",
+    )
+
+
 async def test_commits_to_many_branches_stay_within_limit(cluster):
     branch_count = 4 if cluster.is_control else 64
     await cluster.start_emulator()

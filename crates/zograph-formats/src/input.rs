@@ -20,7 +20,7 @@ use crate::memory::DecodeMemory;
 use crate::options::{Format, ReadOptions};
 use crate::rows::{self, RowReader};
 use crate::text::TextReader;
-use crate::zstd_reader::ZstdReader;
+use crate::zstd_reader::{LargeWindowPolicy, ZstdReader};
 
 pub(crate) type ByteStream = Box<dyn Read + Send>;
 pub(crate) type RowStream = Box<dyn Iterator<Item = Row> + Send>;
@@ -145,7 +145,8 @@ impl Input {
                 return Ok(InputReader { chunks, hasher, locator });
             }
         };
-        let (signature, bytes) = bytes.decompress(Some(&target.memory)).map_err(reject)?;
+        let policy = LargeWindowPolicy::Reserve(target.memory.clone());
+        let (signature, bytes) = bytes.decompress(policy).map_err(reject)?;
         let is_parquet = match target.options.format {
             Some(format) => format == Format::Parquet,
             None => signature.starts_with(b"PAR1"),
@@ -170,23 +171,29 @@ impl Input {
     }
 
     /// Returns a file with the decompressed bytes of the input, and the input's digest.
-    pub(crate) fn into_file(self, temporary_directory: &Path) -> io::Result<(File, InputDigest)> {
+    pub(crate) fn into_file(
+        self,
+        temporary_directory: &Path,
+        memory: &Arc<DecodeMemory>,
+    ) -> io::Result<(File, InputDigest)> {
         let hasher = SharedHasher::default();
         let HashedSource::Bytes(bytes) = self.source.attach_hasher(&hasher)? else {
             return Err(io::Error::other("the source must be a file or a byte stream"));
         };
-        Ok((bytes.decompress(None)?.1.into_file(temporary_directory)?, hasher.get_digest()))
+        let (_, bytes) = bytes.decompress(LargeWindowPolicy::Reserve(memory.clone()))?;
+        Ok((bytes.into_file(temporary_directory)?, hasher.get_digest()))
     }
 
-    /// Returns the number of bytes after decompression, unless that exceeds `max_bytes` or the input
-    /// cannot be read. May block.
+    /// Returns the number of bytes after decompression, unless that exceeds `max_bytes`, or the input
+    /// cannot be read or has a large zstd window. May block.
     pub fn measure_content(self, max_bytes: usize) -> Option<usize> {
         let HashedSource::Bytes(bytes) =
             self.source.attach_hasher(&SharedHasher::default()).ok()?
         else {
             return None;
         };
-        let mut stream = bytes.decompress(None).ok()?.1.stream.take(max_bytes as u64 + 1);
+        let (_, bytes) = bytes.decompress(LargeWindowPolicy::Reject).ok()?;
+        let mut stream = bytes.stream.take(max_bytes as u64 + 1);
         let byte_count = io::copy(&mut stream, &mut io::sink()).ok()?;
         usize::try_from(byte_count).ok().filter(|byte_count| *byte_count <= max_bytes)
     }
@@ -196,7 +203,7 @@ impl Input {
     pub fn count_parquet_rows(self, temporary_directory: &Path, limit_bytes: usize) -> Result<u64> {
         let locator = Locator::for_rows(&self.name);
         let open_file = || match self.source.attach_hasher(&SharedHasher::default())? {
-            HashedSource::Bytes(bytes) => match bytes.decompress(None)?.1 {
+            HashedSource::Bytes(bytes) => match bytes.decompress(LargeWindowPolicy::Allow)?.1 {
                 ByteSource { file: Some(file), .. } => Ok(file),
                 bytes => bytes.into_file(temporary_directory),
             },
@@ -257,9 +264,8 @@ struct ByteSource {
 }
 
 impl ByteSource {
-    /// Returns the first bytes of the decompressed content, and a source of all of it. The window of a
-    /// zstd stream is reserved in `memory`.
-    fn decompress(mut self, memory: Option<&Arc<DecodeMemory>>) -> io::Result<(Vec<u8>, Self)> {
+    /// Returns the first bytes of the decompressed content, and a source of all of it.
+    fn decompress(mut self, policy: LargeWindowPolicy) -> io::Result<(Vec<u8>, Self)> {
         let signature;
         (signature, self.stream) = peek_signature(self.stream)?;
         let unsupported = |name| {
@@ -269,7 +275,7 @@ impl ByteSource {
         let stream: ByteStream = match signature[..] {
             [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(self.stream)),
             [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-                Box::new(ZstdReader::new(self.stream, memory.cloned())?)
+                Box::new(ZstdReader::new(self.stream, policy)?)
             }
             [b'P', b'K', 3, 4, ..] => return unsupported("a ZIP archive or a workbook"),
             [0xfd, b'7', b'z', b'X', ..] => return unsupported("compressed with xz"),

@@ -18,7 +18,7 @@ const MIN_RESERVED_RECORD_BYTES: usize = 64 << 10;
 
 /// The state of an open input up to this size counts among the buffers of the threads. It covers the
 /// window of every zstd stream that was written without `--long` or `--ultra`.
-const MAX_SMALL_INPUT_BYTES: usize = 8 << 20;
+pub(crate) const MAX_SMALL_INPUT_BYTES: usize = 8 << 20;
 
 /// How often a thread looks whether other work has returned memory to the budget of the process.
 const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,9 +43,10 @@ pub(crate) fn compute_max_text_bytes(table: &TableSchema) -> usize {
 /// cannot deadlock.
 ///
 /// One open input at a time may also hold a large footer or window. The threads must progress for it
-/// to end, so it never makes a thread that is alone wait, here or for the budget of the process.
+/// to end, so it never makes a thread that is alone wait here.
 pub struct DecodeMemory {
     pub(crate) limit_bytes: usize,
+    budget: MemoryBudget,
     usage: Mutex<Usage>,
     released: Condvar,
 }
@@ -55,18 +56,38 @@ struct Usage {
     reserved_bytes: usize,
     /// The bytes of the large input, if one is open.
     input_bytes: Option<usize>,
-    /// Those bytes in the budget of the process, up to `max_charged_bytes`, which a large input takes
-    /// at once.
+    /// Those bytes in the budget of the process. See [`Self::compute_charged_bytes`].
     charge: zograph_table::Reservation,
     max_charged_bytes: usize,
+    /// Half of the maximum of class `Job`.
+    half_class_bytes: usize,
 }
 
 impl Usage {
+    /// Returns the size of `charge` while the threads hold `thread_bytes`.
+    ///
+    /// A load holds its large input while its threads wait for the budget. To rule out a deadlock,
+    /// it is charged at most half of the class. The other half covers the buffers of a server's two
+    /// loads, a third, and the input of the other load, a sixth. A larger input takes
+    /// `max_charged_bytes` at once, so its threads never wait.
+    fn compute_charged_bytes(&self, thread_bytes: usize) -> usize {
+        let charged_bytes = match self.input_bytes {
+            None => thread_bytes,
+            Some(input_bytes) if input_bytes > self.half_class_bytes / 3 => usize::MAX,
+            Some(input_bytes) => (input_bytes + thread_bytes).min(self.half_class_bytes),
+        };
+        charged_bytes.min(self.max_charged_bytes)
+    }
+
     fn try_resize(&mut self, byte_count: usize) -> bool {
-        let charged_bytes = if self.input_bytes.is_some() { usize::MAX } else { byte_count };
-        let is_resized = self.charge.try_resize(charged_bytes.min(self.max_charged_bytes)).is_ok();
+        let is_resized = self.charge.try_resize(self.compute_charged_bytes(byte_count)).is_ok();
         self.reserved_bytes = if is_resized { byte_count } else { self.reserved_bytes };
         is_resized
+    }
+
+    fn release_excess_charge(&mut self) {
+        let charged_bytes = self.compute_charged_bytes(self.reserved_bytes);
+        self.charge.force_resize(charged_bytes.min(self.charge.get_byte_count()));
     }
 }
 
@@ -77,9 +98,15 @@ impl DecodeMemory {
         // The other buffers of loads must not be able to keep a thread waiting forever.
         let max_charged_bytes = limit_bytes.min(budget.get_max_bytes(MemoryClass::Job) / 5 * 3);
         let charge = budget.create_reservation(MemoryClass::Job);
-        let usage =
-            Mutex::new(Usage { reserved_bytes: 0, input_bytes: None, charge, max_charged_bytes });
-        Arc::new(Self { limit_bytes, usage, released: Condvar::new() })
+        let half_class_bytes = budget.get_max_bytes(MemoryClass::Job) / 2;
+        let usage = Mutex::new(Usage {
+            reserved_bytes: 0,
+            input_bytes: None,
+            charge,
+            max_charged_bytes,
+            half_class_bytes,
+        });
+        Arc::new(Self { limit_bytes, budget: budget.clone(), usage, released: Condvar::new() })
     }
 
     /// Returns whether a thread may hold `byte_count` bytes while the others hold `other_bytes`.
@@ -98,7 +125,13 @@ impl DecodeMemory {
         let (byte_count, mut usage) = (byte_count.min(self.limit_bytes), self.usage.lock());
         loop {
             let thread_bytes = usage.reserved_bytes;
-            if usage.input_bytes.is_none() && self.has_room(&usage, byte_count, thread_bytes) {
+            // The inputs of any number of loads must leave half of the class to the latest one.
+            let other_job_bytes =
+                self.budget.get_used_bytes(MemoryClass::Job) - usage.charge.get_byte_count();
+            if usage.input_bytes.is_none()
+                && other_job_bytes <= usage.half_class_bytes
+                && self.has_room(&usage, byte_count, thread_bytes)
+            {
                 usage.input_bytes = Some(byte_count);
                 if usage.try_resize(thread_bytes) {
                     return Some(InputReservation(self.clone()));
@@ -148,9 +181,8 @@ impl InputReservation {
 impl Drop for InputReservation {
     fn drop(&mut self) {
         let mut usage = self.0.usage.lock();
-        let thread_bytes = usage.reserved_bytes;
         usage.input_bytes = None;
-        usage.try_resize(thread_bytes);
+        usage.release_excess_charge();
         self.0.released.notify_all();
     }
 }
@@ -181,8 +213,35 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         let mut usage = self.memory.usage.lock();
-        let other_bytes = usage.reserved_bytes - self.byte_count;
-        usage.try_resize(other_bytes);
+        usage.reserved_bytes -= self.byte_count;
+        usage.release_excess_charge();
         self.memory.released.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn two_loads_with_large_inputs_do_not_deadlock() {
+        let budget = MemoryBudget::for_process(2 << 30, 256 << 20);
+        let _buffers =
+            budget.force_reserve(MemoryClass::Job, budget.get_max_bytes(MemoryClass::Job) / 3);
+        let loads = [(); 2].map(|()| DecodeMemory::new(768 * MIB, &budget));
+        let _windows = loads.each_ref().map(|memory| memory.reserve_input(128 * MIB));
+        assert!(loads.iter().all(|memory| memory.reserve(MIB).try_grow(768 * MIB)));
+    }
+
+    /// A known issue: see `journal/bug-row-group-beside-large-footer.md`.
+    #[test]
+    #[should_panic(expected = "exceed the memory for decoding")]
+    fn row_group_and_footer_of_another_input_stay_within_limit() {
+        let memory = DecodeMemory::new(64 * MIB, &MemoryBudget::new(1 << 30));
+        let _footer = memory.reserve_input(32 * MIB);
+        let is_granted = memory.reserve(MIB).try_grow(60 * MIB);
+        assert!(!is_granted, "the row group and the footer exceed the memory for decoding");
     }
 }

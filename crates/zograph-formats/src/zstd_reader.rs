@@ -7,7 +7,7 @@ use zstd::stream::raw::{Decoder, Operation};
 use zstd::zstd_safe::get_frame_content_size;
 
 use crate::input::ByteStream;
-use crate::memory::{DecodeMemory, InputReservation};
+use crate::memory::{DecodeMemory, InputReservation, MAX_SMALL_INPUT_BYTES};
 
 /// RFC 8878, section 3.1.1.
 const MAX_HEADER_BYTES: usize = 18;
@@ -27,6 +27,14 @@ fn measure_window(header: &[u8]) -> u64 {
     content_bytes.min(base_bytes + base_bytes / 8 * u64::from(descriptor & 7))
 }
 
+/// How a frame with a window above [`MAX_SMALL_INPUT_BYTES`] is handled.
+pub(crate) enum LargeWindowPolicy {
+    Reserve(Arc<DecodeMemory>),
+    Reject,
+    /// For a command that reads one input and has no memory budget.
+    Allow,
+}
+
 pub(crate) struct ZstdReader {
     input: ByteStream,
     /// The compressed bytes from `offset` on are still to be decoded.
@@ -34,17 +42,17 @@ pub(crate) struct ZstdReader {
     offset: usize,
     is_in_frame: bool,
     decoder: Decoder<'static>,
-    memory: Option<Arc<DecodeMemory>>,
+    policy: LargeWindowPolicy,
     /// The largest window so far, which `decoder` keeps.
     window_bytes: u64,
     reservation: Option<InputReservation>,
 }
 
 impl ZstdReader {
-    pub(crate) fn new(input: ByteStream, memory: Option<Arc<DecodeMemory>>) -> io::Result<Self> {
+    pub(crate) fn new(input: ByteStream, policy: LargeWindowPolicy) -> io::Result<Self> {
         let (buffer, offset, is_in_frame, window_bytes, reservation) = Default::default();
         let decoder = Decoder::new()?;
-        Ok(Self { input, buffer, offset, is_in_frame, decoder, memory, window_bytes, reservation })
+        Ok(Self { input, buffer, offset, is_in_frame, decoder, policy, window_bytes, reservation })
     }
 
     /// Buffers at least `min_bytes` unless the input ends, and returns whether any are buffered.
@@ -65,7 +73,17 @@ impl ZstdReader {
     /// Replaces the decoder by one with a reserved window, so that it holds nothing while it waits.
     fn replace_decoder(&mut self, window_bytes: u64) -> io::Result<()> {
         (self.decoder, self.reservation, self.window_bytes) = (Decoder::new()?, None, window_bytes);
-        self.reservation = self.memory.as_ref().and_then(|it| it.reserve_input(window_bytes as _));
+        match &self.policy {
+            LargeWindowPolicy::Reserve(memory) => {
+                self.reservation = memory.reserve_input(window_bytes as _)
+            }
+            LargeWindowPolicy::Reject if window_bytes > MAX_SMALL_INPUT_BYTES as u64 => {
+                return Err(io::Error::other(format!(
+                    "a zstd window has {window_bytes} bytes; the limit is {MAX_SMALL_INPUT_BYTES}"
+                )));
+            }
+            LargeWindowPolicy::Reject | LargeWindowPolicy::Allow => {}
+        }
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ use protobuf::{CodedInputStream, Message};
 use scip::types::Document;
 use zograph_commit::{ErrorCode, Result};
 
-use super::mapping::{FileGraph, map_document};
+use super::mapping::{FileGraph, OccurrenceSet, map_document};
 use super::measurement::{DocumentSize, EDGE_BYTES, read_text};
 use crate::location::{Locator, quote_excerpt};
 use crate::{DecodeMemory, Input, InputDigest};
@@ -21,6 +21,7 @@ use crate::{DecodeMemory, Input, InputDigest};
 /// Protocol Buffers tags: the field number, then the wire type 2 for length-delimited.
 const INDEX_METADATA_TAG: u32 = 1 << 3 | 2;
 const INDEX_DOCUMENT_TAG: u32 = 2 << 3 | 2;
+const DOCUMENT_OCCURRENCE_TAG: u32 = 2 << 3 | 2;
 const METADATA_ROOT_TAG: u32 = 3 << 3 | 2;
 const MAX_DOCUMENT_BYTES: u64 = 256 << 20;
 /// A `DocumentLocation`, and its entry in the map that sorts them.
@@ -64,16 +65,19 @@ pub struct ScipIndex {
 
 impl ScipIndex {
     /// Lists the documents. `repository` defaults to the last component of the project root.
-    /// Neither that list nor any document may need more than `max_memory_bytes`.
+    /// Neither that list nor any document may need more than all of `memory`. Blocks until `memory`
+    /// has room for a large zstd window.
     pub fn open(
         input: Input,
         repository: Option<String>,
         temporary_directory: &Path,
-        max_memory_bytes: usize,
+        memory: &Arc<DecodeMemory>,
     ) -> Result<Self> {
+        let max_memory_bytes = memory.limit_bytes;
         let locator = Locator::for_documents(&input.name);
-        let (mut file, digest) =
-            input.into_file(temporary_directory).map_err(|error| locator.reject_input(error))?;
+        let (mut file, digest) = input
+            .into_file(temporary_directory, memory)
+            .map_err(|error| locator.reject_input(error))?;
         let reject_size = |subject: &str| {
             let mut error = locator.reject_input(format!(
                 "{subject} does not fit the {max_memory_bytes} bytes of memory for decoding; \
@@ -120,19 +124,40 @@ impl ScipIndex {
     /// Reads one document and maps it to rows.
     pub fn read_file_graph(&self, location: &DocumentLocation) -> Result<FileGraph> {
         let read_document = || {
-            let mut document = Document::new();
+            let (mut document, mut occurrences) = (Document::new(), OccurrenceSet::default());
             for range in &location.ranges {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
                 self.file.read_exact_at(&mut bytes, range.start)?;
-                document.merge_from_bytes(&bytes)?;
+                decode_document(&bytes, &mut document, &mut occurrences)?;
             }
-            map_document(&self.repository, &location.path, &document).map_err(io::Error::other)
+            map_document(&self.repository, &location.path, &document, &occurrences)
+                .map_err(io::Error::other)
         };
         read_document().map_err(|error| {
             self.locator
                 .reject_input(format!("document {}: {error}", quote_excerpt(&location.path)))
         })
     }
+}
+
+/// Merges the message in `bytes` into `document`, except its occurrences, which are decoded one at a
+/// time into `occurrences`.
+fn decode_document(
+    bytes: &[u8],
+    document: &mut Document,
+    occurrences: &mut OccurrenceSet,
+) -> io::Result<()> {
+    let (mut stream, mut field_start) = (CodedInputStream::from_bytes(bytes), 0);
+    while let Some(tag) = stream.read_raw_tag_or_eof()? {
+        if tag == DOCUMENT_OCCURRENCE_TAG {
+            occurrences.insert_occurrence(&stream.read_message()?).map_err(io::Error::other)?;
+        } else {
+            skip_field_for_tag(tag, &mut stream)?;
+            document.merge_from_bytes(&bytes[field_start..stream.pos() as usize])?;
+        }
+        field_start = stream.pos() as usize;
+    }
+    Ok(())
 }
 
 /// Returns the project root, and the documents by their relative path. Their `path` is empty.

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use scip::symbol::is_local_symbol;
 use scip::types::occurrence::{Typed_enclosing_range, Typed_range};
@@ -9,7 +10,7 @@ use scip::types::symbol_information::Kind;
 use scip::types::{
     Document, MultiLineRange, Occurrence, SingleLineRange, SymbolInformation, SymbolRole,
 };
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::Xxh3;
 use zograph_graph::limits::MAX_ROW_BYTES;
 use zograph_graph::{Record, Value};
 
@@ -22,14 +23,13 @@ const MAX_TEXT_BYTES: usize = MAX_ROW_BYTES / 4;
 /// One file, the edges that it owns, and their endpoints.
 ///
 /// A file owns the edges that start at it, and the edges between symbols whose `file` is its path.
-#[derive(Debug)]
 pub struct FileGraph {
     /// The `File` row. Its `content_hash` covers every other row.
     pub file: Record,
     /// The `Symbol` rows.
     pub symbols: Vec<Record>,
-    /// The edges.
-    pub edges: Vec<(ScipTable, Record)>,
+    /// The edges. Their records are created on demand, because each takes about 600 bytes.
+    pub edges: Box<dyn Iterator<Item = (ScipTable, Record)> + Send>,
 }
 
 /// A zero-based line and column.
@@ -68,15 +68,15 @@ impl Span {
 
 /// An occurrence of a global symbol. The order is that of the source text.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct GlobalOccurrence<'a> {
+struct GlobalOccurrence {
     span: Span,
-    symbol: &'a str,
+    symbol: Arc<str>,
     roles: i32,
     body: Option<Span>,
 }
 
-impl<'a> GlobalOccurrence<'a> {
-    fn parse(occurrence: &'a Occurrence) -> Result<Self, String> {
+impl GlobalOccurrence {
+    fn parse(occurrence: &Occurrence, symbol: Arc<str>) -> Result<Self, String> {
         let span = match &occurrence.typed_range {
             Some(Typed_range::SingleLineRange(range)) => Some(Span::from_single_line(range)),
             Some(Typed_range::MultiLineRange(range)) => Some(Span::from_multiple_lines(range)),
@@ -92,7 +92,7 @@ impl<'a> GlobalOccurrence<'a> {
             _ => Span::from_integers(&occurrence.enclosing_range)?,
         };
         let span = span.ok_or("an occurrence has no range")?;
-        Ok(Self { span, symbol: &occurrence.symbol, roles: occurrence.symbol_roles, body })
+        Ok(Self { span, symbol, roles: occurrence.symbol_roles, body })
     }
 
     fn has_role(&self, role: SymbolRole) -> bool {
@@ -104,46 +104,122 @@ fn is_global_symbol(text: &str) -> bool {
     !text.is_empty() && !is_local_symbol(text)
 }
 
+/// The distinct occurrences of global symbols in one document.
+#[derive(Default)]
+pub(super) struct OccurrenceSet {
+    occurrences: BTreeSet<GlobalOccurrence>,
+    /// Interns the symbols of `occurrences`.
+    symbols: BTreeSet<Arc<str>>,
+}
+
+impl OccurrenceSet {
+    /// Ignores an `occurrence` of a local symbol.
+    pub(super) fn insert_occurrence(&mut self, occurrence: &Occurrence) -> Result<(), String> {
+        let text = occurrence.symbol.as_str();
+        if is_global_symbol(text) {
+            let symbol = self.symbols.get(text).cloned().unwrap_or_else(|| {
+                let symbol = Arc::<str>::from(text);
+                self.symbols.insert(symbol.clone());
+                symbol
+            });
+            self.occurrences.insert(GlobalOccurrence::parse(occurrence, symbol)?);
+        }
+        Ok(())
+    }
+}
+
+/// An edge without the path of its file. `from` and `to` are the IDs of symbols.
+enum CompactEdge {
+    Occurrence {
+        to: Arc<str>,
+        ordinal: i64,
+        span: Span,
+        roles: i32,
+        body: Option<Span>,
+        description: Option<Box<[(&'static str, Value); 3]>>,
+    },
+    BetweenSymbols {
+        from: Arc<str>,
+        to: Arc<str>,
+        call_count: Option<i64>,
+    },
+}
+
+impl CompactEdge {
+    fn create_record(&self, path: &str) -> Record {
+        match self {
+            Self::Occurrence {
+                to,
+                ordinal,
+                span: Span { start, end },
+                roles,
+                body,
+                description,
+            } => {
+                let mut fields: Vec<(&str, Value)> = vec![
+                    ("from", path.into()),
+                    ("to", (&**to).into()),
+                    ("ordinal", (*ordinal).into()),
+                    ("line", start.0.into()),
+                    ("column", start.1.into()),
+                    ("end_line", end.0.into()),
+                    ("end_column", end.1.into()),
+                    ("roles", (*roles).into()),
+                ];
+                if let Some(body) = body {
+                    fields.extend([
+                        ("body_line", body.start.0.into()),
+                        ("body_end_line", body.end.0.into()),
+                    ]);
+                }
+                fields.extend(description.iter().flat_map(|it| it.iter().cloned()));
+                Record::from_iter(fields)
+            }
+            Self::BetweenSymbols { from, to, call_count } => {
+                let record = Record::from_iter([("from", &**from), ("to", to), ("file", path)]);
+                match *call_count {
+                    Some(count) => record.with("count", count),
+                    None => record,
+                }
+            }
+        }
+    }
+}
+
 struct Mapper<'a> {
-    path: &'a str,
     /// By the symbol's text in the index.
     nodes: BTreeMap<&'a str, SymbolNode>,
     /// A symbol has one for each of its overloads, in the order of the document.
     descriptions: BTreeMap<&'a str, Vec<&'a SymbolInformation>>,
     /// Endpoints that do not occur in the document.
     related_nodes: Vec<SymbolNode>,
-    edges: Vec<(ScipTable, Record)>,
+    edges: Vec<(ScipTable, CompactEdge)>,
 }
 
+/// Maps `document`, whose occurrences have been decoded separately.
 pub(super) fn map_document(
     repository: &str,
     path: &str,
     document: &Document,
+    OccurrenceSet { occurrences, symbols }: &OccurrenceSet,
 ) -> Result<FileGraph, String> {
-    let global =
-        document.occurrences.iter().filter(|occurrence| is_global_symbol(&occurrence.symbol));
-    let occurrences = global.map(GlobalOccurrence::parse).collect::<Result<BTreeSet<_>, _>>()?;
-    let texts: BTreeSet<&str> = occurrences.iter().map(|occurrence| occurrence.symbol).collect();
     let mut descriptions = BTreeMap::<_, Vec<_>>::new();
     for information in &document.symbols {
         descriptions.entry(&*information.symbol).or_default().push(information);
     }
     let mut mapper = Mapper {
-        path,
-        nodes: texts.into_iter().map(|text| (text, SymbolNode::parse(text))).collect(),
+        nodes: symbols.iter().map(|text| (&**text, SymbolNode::parse(text))).collect(),
         descriptions,
         related_nodes: Vec::new(),
         edges: Vec::new(),
     };
-    mapper.add_occurrences(&occurrences);
-    mapper.add_calls(&occurrences);
-    mapper.add_hierarchy(&occurrences);
+    mapper.add_occurrences(occurrences);
+    mapper.add_calls(occurrences);
+    mapper.add_hierarchy(occurrences);
 
     let nodes = mapper.nodes.values().chain(&mapper.related_nodes);
     let nodes: BTreeMap<&str, &SymbolNode> = nodes.map(|node| (&*node.id, node)).collect();
-    let edges = mapper.edges.iter().map(|(table, edge)| (*table as u8, edge));
-    let content = postcard::to_vec(&(&document.language, edges.collect::<Vec<_>>()));
-    let content_hash = xxh3_128(&content.map_err(|error| error.to_string())?);
+    let content_hash = compute_content_hash(&document.language, path, &mapper.edges)?;
     let file = Record::from_iter([
         ("path", path.into()),
         ("repository", repository.into()),
@@ -151,56 +227,66 @@ pub(super) fn map_document(
         ("content_hash", format!("{content_hash:032x}").into()),
     ]);
     let symbols = nodes.into_values().map(SymbolNode::to_record).collect();
-    Ok(FileGraph { file, symbols, edges: mapper.edges })
+    let path = path.to_owned();
+    let edges =
+        mapper.edges.into_iter().map(move |(table, edge)| (table, edge.create_record(&path)));
+    Ok(FileGraph { file, symbols, edges: Box::new(edges) })
+}
+
+/// Hashes the postcard encoding of `(language, Vec<(table, record)>)`, one record at a time.
+fn compute_content_hash(
+    language: &str,
+    path: &str,
+    edges: &[(ScipTable, CompactEdge)],
+) -> Result<u128, String> {
+    let header = postcard::to_vec(&(language, edges.len()));
+    let records = edges
+        .iter()
+        .map(|(table, edge)| postcard::to_vec(&(*table as u8, edge.create_record(path))));
+    let mut hasher = Xxh3::new();
+    for bytes in std::iter::once(header).chain(records) {
+        hasher.update(&bytes.map_err(|error| error.to_string())?);
+    }
+    Ok(hasher.digest128())
 }
 
 impl<'a> Mapper<'a> {
-    fn add_occurrences(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+    fn add_occurrences(&mut self, occurrences: &BTreeSet<GlobalOccurrence>) {
         let mut counts: BTreeMap<(ScipTable, &str), i64> = BTreeMap::new();
         for occurrence in occurrences {
             let is_definition = occurrence.has_role(SymbolRole::Definition);
             let table = if is_definition { ScipTable::Defines } else { ScipTable::References };
-            let id = self.nodes[occurrence.symbol].id.as_str();
+            let id = &self.nodes[&*occurrence.symbol].id;
             let count = counts.entry((table, id)).or_default();
-            let Span { start, end } = occurrence.span;
-            let mut fields: Vec<(&str, Value)> = vec![
-                ("from", self.path.into()),
-                ("to", id.into()),
-                ("ordinal", (*count).into()),
-                ("line", start.0.into()),
-                ("column", start.1.into()),
-                ("end_line", end.0.into()),
-                ("end_column", end.1.into()),
-                ("roles", occurrence.roles.into()),
-            ];
-            if let Some(body) = occurrence.body.filter(|_| is_definition) {
-                fields.extend([
-                    ("body_line", body.start.0.into()),
-                    ("body_end_line", body.end.0.into()),
-                ]);
-            }
-            if is_definition && *count == 0 {
-                let descriptions = self.descriptions.get(occurrence.symbol);
-                fields.extend(descriptions.into_iter().flat_map(|it| describe_definition(it)));
-            }
+            let is_first_definition = is_definition && *count == 0;
+            let descriptions =
+                is_first_definition.then(|| self.descriptions.get(&*occurrence.symbol));
+            let edge = CompactEdge::Occurrence {
+                to: id.clone(),
+                ordinal: *count,
+                span: occurrence.span,
+                roles: occurrence.roles,
+                body: occurrence.body.filter(|_| is_definition),
+                description: descriptions.flatten().map(|it| Box::new(describe_definition(it))),
+            };
             *count += 1;
-            self.edges.push((table, Record::from_iter(fields)));
+            self.edges.push((table, edge));
         }
     }
 
     /// Attributes each reference to a function to the innermost definition around it.
-    fn add_calls(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+    fn add_calls(&mut self, occurrences: &BTreeSet<GlobalOccurrence>) {
         let definitions =
             occurrences.iter().filter(|occurrence| occurrence.has_role(SymbolRole::Definition));
         let mut bodies: Vec<(Span, &str)> = definitions
-            .filter_map(|definition| Some((definition.body?, definition.symbol)))
+            .filter_map(|definition| Some((definition.body?, &*definition.symbol)))
             .collect();
         bodies.sort_by_key(|(body, _)| (body.start, Reverse(body.end)));
         let mut bodies = bodies.into_iter().peekable();
         let mut open_bodies = Vec::new();
-        let mut counts: BTreeMap<(&str, &str), i64> = BTreeMap::new();
+        let mut counts: BTreeMap<(&Arc<str>, &Arc<str>), i64> = BTreeMap::new();
         for occurrence in occurrences {
-            let (callee, position) = (&self.nodes[occurrence.symbol], occurrence.span.start);
+            let (callee, position) = (&self.nodes[&*occurrence.symbol], occurrence.span.start);
             let is_use = !occurrence.has_role(SymbolRole::Definition)
                 && !occurrence.has_role(SymbolRole::Import);
             open_bodies
@@ -212,16 +298,17 @@ impl<'a> Mapper<'a> {
             }
         }
         for ((caller, callee), count) in counts {
-            let edge = create_symbol_edge(caller, callee, self.path).with("count", count);
+            let (from, to) = (caller.clone(), callee.clone());
+            let edge = CompactEdge::BetweenSymbols { from, to, call_count: Some(count) };
             self.edges.push((ScipTable::Calls, edge));
         }
     }
 
-    fn add_hierarchy(&mut self, occurrences: &BTreeSet<GlobalOccurrence<'a>>) {
+    fn add_hierarchy(&mut self, occurrences: &BTreeSet<GlobalOccurrence>) {
         let definitions =
             occurrences.iter().filter(|occurrence| occurrence.has_role(SymbolRole::Definition));
         let mut edges = BTreeSet::new();
-        for text in definitions.map(|definition| definition.symbol).collect::<BTreeSet<_>>() {
+        for text in definitions.map(|definition| &*definition.symbol).collect::<BTreeSet<_>>() {
             let node = &self.nodes[text];
             if let Some(parent) = node.find_parent() {
                 edges.insert((ScipTable::Contains, parent.id.clone(), node.id.clone()));
@@ -242,13 +329,9 @@ impl<'a> Mapper<'a> {
             }
         }
         for (table, from, to) in edges {
-            self.edges.push((table, create_symbol_edge(&from, &to, self.path)));
+            self.edges.push((table, CompactEdge::BetweenSymbols { from, to, call_count: None }));
         }
     }
-}
-
-fn create_symbol_edge(from: &str, to: &str, path: &str) -> Record {
-    Record::from_iter([("from", from), ("to", to), ("file", path)])
 }
 
 /// Joins the distinct, non-empty `texts` in their order, up to [`MAX_TEXT_BYTES`].

@@ -22,8 +22,8 @@ const BYTE_EXPANSION: usize = 4;
 /// A decoded message, and any other field, in vectors that are half empty.
 const MESSAGE_BYTES: usize = 320;
 const FIELD_BYTES: usize = 32;
-/// An edge as a record, and the stored edge that it is compared with, without their keys.
-pub(super) const EDGE_BYTES: usize = 800;
+/// A compact edge, and the stored edge that it is compared with, without their keys.
+pub(super) const EDGE_BYTES: usize = 400;
 /// A parsed symbol with its parent and their rows, and each of its descriptors.
 const SYMBOL_BYTES: usize = 2_048;
 const DESCRIPTOR_BYTES: usize = 256;
@@ -50,13 +50,30 @@ pub(super) struct DocumentSize {
     pub(super) byte_count: usize,
     pub(super) edge_count: usize,
     known_symbols: HashSet<u64>,
+    /// The memory of the distinct symbols, their number, and how many of them are callable.
+    symbol_bytes: usize,
+    symbol_count: usize,
+    callable_count: usize,
+    /// The number of occurrences of callable symbols, and the sum of the lengths of those symbols.
+    call_count: usize,
+    callee_bytes: usize,
+    /// The largest decoded occurrence. Only one is in memory at a time.
+    max_occurrence_bytes: usize,
 }
 
 impl DocumentSize {
     /// Reads the document of `length` bytes that comes next in `stream`.
     pub(super) fn measure(stream: &mut CodedInputStream<'_>, length: u64) -> io::Result<Self> {
         let mut size = Self { byte_count: BYTE_EXPANSION * length as usize, ..Self::default() };
-        size.add_message(stream, length, MessageKind::Document).map(|()| size)
+        size.add_message(stream, length, MessageKind::Document)?;
+        // Each pair of a caller and a callee has one edge, whose key holds both.
+        let call_edge_count =
+            size.call_count.min(size.symbol_count.saturating_mul(size.callable_count));
+        let call_key_bytes = 2 * size.callee_bytes / size.call_count.max(1);
+        size.edge_count += call_edge_count;
+        size.byte_count +=
+            size.symbol_bytes + size.max_occurrence_bytes + call_edge_count * call_key_bytes;
+        Ok(size)
     }
 
     fn add_message(
@@ -90,7 +107,15 @@ impl DocumentSize {
                 }
             };
             let length = stream.read_raw_varint64()?;
+            let previous_bytes = self.byte_count;
             self.add_message(stream, length, inner_kind)?;
+            if let (Document, Occurrence) = (kind, inner_kind) {
+                // Its encoding stays in memory, and later the key of its stored edge.
+                let retained_bytes = previous_bytes - (BYTE_EXPANSION - 1) * length as usize;
+                self.max_occurrence_bytes =
+                    self.max_occurrence_bytes.max(self.byte_count - retained_bytes);
+                self.byte_count = retained_bytes;
+            }
         }
         stream.pop_limit(outer_limit);
         if stream.pos() == end { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
@@ -101,6 +126,11 @@ impl DocumentSize {
             return;
         }
         self.edge_count += 1;
+        let is_callable = text.ends_with(").") || text.ends_with('!');
+        if is_callable {
+            self.call_count += 1;
+            self.callee_bytes += text.len().min(MAX_KEY_VALUE_BYTES);
+        }
         let hash = xxh3_64(text.as_bytes());
         if self.known_symbols.contains(&hash) {
             return;
@@ -109,9 +139,11 @@ impl DocumentSize {
             self.known_symbols.insert(hash);
         }
         let descriptor_count = text.bytes().filter(|byte| b"/#.:!)]".contains(byte)).count();
-        // It also has an edge to its parent, and one from a caller.
+        // It also has an edge to its parent.
         self.edge_count += 1;
-        self.byte_count += SYMBOL_BYTES
+        self.symbol_count += 1;
+        self.callable_count += usize::from(is_callable);
+        self.symbol_bytes += SYMBOL_BYTES
             + descriptor_count * DESCRIPTOR_BYTES
             + 8 * text.len().min(MAX_KEY_VALUE_BYTES);
     }

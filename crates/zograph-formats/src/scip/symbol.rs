@@ -1,5 +1,7 @@
 //! The key and the properties of a symbol.
 
+use std::sync::Arc;
+
 use scip::symbol::{SymbolFormatOptions, format_symbol_with};
 use scip::types::Symbol;
 use scip::types::descriptor::Suffix;
@@ -11,7 +13,7 @@ use super::grammar::parse_global_symbol;
 
 /// A global symbol.
 pub(super) struct SymbolNode {
-    pub(super) id: String,
+    pub(super) id: Arc<str>,
     /// `None` if the text does not follow the symbol grammar, as happens with some indexers.
     parsed: Option<Symbol>,
 }
@@ -20,7 +22,7 @@ impl SymbolNode {
     pub(super) fn parse(text: &str) -> Self {
         match parse_global_symbol(text) {
             Some(symbol) => Self::from_symbol(symbol),
-            None => Self { id: shorten_id(text.to_owned()), parsed: None },
+            None => Self { id: shorten_id(text.to_owned()).into(), parsed: None },
         }
     }
 
@@ -33,7 +35,10 @@ impl SymbolNode {
             include_package_version: false,
             include_descriptor: true,
         };
-        Self { id: shorten_id(format_symbol_with(symbol.clone(), options)), parsed: Some(symbol) }
+        Self {
+            id: shorten_id(format_symbol_with(symbol.clone(), options)).into(),
+            parsed: Some(symbol),
+        }
     }
 
     /// Returns the symbol without its last descriptor.
@@ -67,7 +72,7 @@ impl SymbolNode {
         let name = name.map(|name| &name[..name.floor_char_boundary(MAX_KEY_VALUE_BYTES)]);
         let package = symbol.map(|symbol| symbol.package.name.as_str());
         Record::from_iter([
-            ("id", self.id.as_str().into()),
+            ("id", (&*self.id).into()),
             ("name", convert_optional_text(name)),
             ("kind", convert_optional_text(self.get_kind())),
             ("package", convert_optional_text(package)),

@@ -1,5 +1,6 @@
 //! Inputs that decode to far more than their size.
 
+use std::io::Read;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -17,9 +18,10 @@ use parquet::basic::{Compression, Encoding};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use zograph_commit::ErrorCode;
+use zograph_formats::scip::ScipIndex;
 use zograph_graph::Value;
-use zograph_table::MemoryBudget;
 use zograph_table::encoding::{write_varint, write_zigzag};
+use zograph_table::{MemoryBudget, MemoryClass};
 
 use crate::columnar::create_batch;
 use crate::*;
@@ -348,7 +350,7 @@ fn create_files_with_large_readers() -> [Vec<u8>; 2] {
 
 #[test]
 fn large_footers_and_windows_are_reserved_for_one_input_at_a_time() {
-    for file in &create_files_with_large_readers() {
+    for (file, input_mib) in create_files_with_large_readers().iter().zip([19, 32]) {
         let budget = MemoryBudget::new(1 << 30);
         let memory = DecodeMemory::new(64 * MIB, &budget);
         let open_input = || {
@@ -358,7 +360,7 @@ fn large_footers_and_windows_are_reserved_for_one_input_at_a_time() {
             reader.read_chunk(MIB).map(|_| reader)
         };
         let first_reader = open_input().unwrap();
-        assert!(budget.get_used_bytes(zograph_table::MemoryClass::Job) >= 32 * MIB);
+        assert!(budget.get_used_bytes(MemoryClass::Job) >= input_mib * MIB);
         let (sender, receiver) = mpsc::channel();
         std::thread::scope(|scope| {
             scope.spawn(|| sender.send(open_input().is_ok()).unwrap());
@@ -367,6 +369,56 @@ fn large_footers_and_windows_are_reserved_for_one_input_at_a_time() {
         });
         assert_eq!(receiver.recv(), Ok(true));
         visit_values(file, "string", &memory, |_| {}).unwrap();
-        assert_eq!(budget.get_used_bytes(zograph_table::MemoryClass::Job), 0);
+        assert_eq!(budget.get_used_bytes(MemoryClass::Job), 0);
     }
+}
+
+#[test]
+fn large_footers_and_windows_are_read_while_other_requests_hold_memory() {
+    for file in &create_files_with_large_readers() {
+        let budget = MemoryBudget::new(1 << 30);
+        let memory = DecodeMemory::new(768 * MIB, &budget);
+        let request_bytes = budget.compute_available_bytes(MemoryClass::Request) - 100 * MIB;
+        let reservation = budget.try_reserve(MemoryClass::Request, request_bytes).unwrap();
+        let (sender, receiver) = mpsc::channel();
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| sender.send(visit_values(file, "string", &memory, |_| {})).unwrap());
+            let result = receiver.recv_timeout(Duration::from_secs(60));
+            drop(reservation);
+            result
+        });
+        result.expect("the input waited although 100 MiB were free").unwrap();
+        assert_eq!(budget.get_used_bytes(MemoryClass::Job), 0);
+    }
+}
+
+/// An empty stream that sends the reserved bytes of class `Job` when it is read.
+struct UsageProbe(MemoryBudget, mpsc::Sender<usize>);
+
+impl Read for UsageProbe {
+    fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+        self.1.send(self.0.get_used_bytes(MemoryClass::Job)).unwrap();
+        Ok(0)
+    }
+}
+
+#[test]
+fn large_window_of_scip_index_is_reserved() {
+    let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+    encoder.window_log(27).unwrap();
+    // An index with only a project root.
+    std::io::Write::write_all(&mut encoder, b"\x0a\x11\x1a\x0ffile:///project").unwrap();
+    let (index, budget) = (encoder.finish().unwrap(), MemoryBudget::new(1 << 30));
+    let (sender, receiver) = mpsc::channel();
+    let create_input = || {
+        let reader =
+            std::io::Cursor::new(index.clone()).chain(UsageProbe(budget.clone(), sender.clone()));
+        Input::new("index.scip.zst", Source::Reader(Box::new(reader)))
+    };
+    let memory = DecodeMemory::new(768 * MIB, &budget);
+    ScipIndex::open(create_input(), None, &std::env::temp_dir(), &memory).unwrap();
+    assert!(receiver.try_iter().max() >= Some(128 * MIB));
+    assert_eq!(budget.get_used_bytes(MemoryClass::Job), 0);
+    // An import without a job has no reservation for a window.
+    assert_eq!(create_input().measure_content(MIB), None);
 }

@@ -146,8 +146,9 @@ fn a_malformed_scip_index_causes_no_panic() {
     let metadata = Some(Metadata { project_root: "file:///repo".into(), ..Default::default() });
     let index =
         Index { metadata: metadata.into(), documents: vec![document; 2], ..Default::default() };
+    let memory = DecodeMemory::new(1 << 30, &zograph::MemoryBudget::new(1 << 30));
     let read_index = |bytes| {
-        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir(), 1 << 30)?;
+        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir(), &memory)?;
         index.documents.iter().try_for_each(|location| index.read_file_graph(location).map(drop))
     };
     let file = index.write_to_bytes().unwrap();

@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_formats::Input;
 use zograph_formats::scip::{FileGraph, ScipIndex, ScipTable};
+use zograph_formats::{DecodeMemory, Input};
 use zograph_graph::{Direction, Record, TableSchema};
 
 pub(super) use self::commit::FileCommit;
@@ -53,8 +53,9 @@ impl ScipImport {
         }
         let (repository, directory) =
             (options.repository.clone(), resources.temporary_directory.clone());
-        let max_bytes = resources.decode_memory_bytes;
-        let open_index = move || ScipIndex::open(input, repository, &directory, max_bytes);
+        let memory =
+            DecodeMemory::new(resources.decode_memory_bytes, database.node().tables().memory());
+        let open_index = move || ScipIndex::open(input, repository, &directory, &memory);
         let index = database.store().runtime().run_blocking(open_index).await?;
         Ok(Arc::new(Self { index, options }))
     }

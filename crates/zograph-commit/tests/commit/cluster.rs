@@ -50,6 +50,8 @@ struct Shared {
     /// The link that all calls share, and the store's capacity for whole gets.
     call_queue: Mutex<Option<Queue>>,
     get_queue: Mutex<Option<Queue>>,
+    /// The capacity for ranged gets, by node.
+    range_get_queues: Mutex<Vec<Queue>>,
 }
 
 /// Serves one request per `interval`, in order.
@@ -232,6 +234,7 @@ impl Cluster {
             etag_prefix: Mutex::default(),
             call_queue: Mutex::default(),
             get_queue: Mutex::default(),
+            range_get_queues: Mutex::default(),
         });
         for index in 0..node_count {
             let connection = Arc::new(Connection { shared: shared.clone(), index });
@@ -296,6 +299,12 @@ impl Cluster {
     /// Gives a 503 to the gets of whole objects beyond `rate_per_s`.
     pub(crate) fn limit_get_rate(&self, rate_per_s: u32) {
         *self.0.get_queue.lock() = Some(Queue::new(rate_per_s));
+    }
+
+    /// Queues the ranged gets of each node beyond `rate_per_s`, as its processor would.
+    pub(crate) fn limit_range_get_rate(&self, rate_per_s: u32) {
+        let queues = self.0.nodes.lock().iter().map(|_| Queue::new(rate_per_s)).collect();
+        *self.0.range_get_queues.lock() = queues;
     }
 
     /// Gives a 409 to every conditional put that overlaps another before its effect: the worst
@@ -394,6 +403,11 @@ impl Backend for Connection {
     }
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let enqueue = |queue: &mut Queue| queue.add_request(Duration::MAX);
+        let delay = self.shared.range_get_queues.lock().get_mut(self.index).and_then(enqueue);
+        if let Some(delay) = delay {
+            sleep(delay).await;
+        }
         let key = key.to_owned();
         self.delay(self.shared.describe_get(&key), async move |shared| {
             shared.read_keys.lock().insert(key.clone());

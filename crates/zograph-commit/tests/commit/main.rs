@@ -2,6 +2,7 @@
 
 mod cluster;
 mod cold_cache;
+mod cold_follower;
 mod forwarding;
 mod heavy_writes;
 mod isolation;

@@ -10,7 +10,7 @@ use super::fixture::{Cluster, Process};
 use crate::harness::*;
 
 /// Returns `byte_count` hexadecimal digits, which compress to half of that.
-fn generate_text(cluster: &Cluster, byte_count: usize) -> String {
+pub(super) fn generate_text(cluster: &Cluster, byte_count: usize) -> String {
     (0..byte_count / 16).map(|_| format!("{:016x}", cluster.draw_below(u64::MAX))).collect()
 }
 

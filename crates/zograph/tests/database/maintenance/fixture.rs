@@ -143,6 +143,7 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         self.admit_request().await;
+        self.send_body(&bytes, false).await;
         if self.is_read_only.load(Relaxed) {
             return SwapOutcome::Unknown(StoreError::unavailable("access denied"));
         }

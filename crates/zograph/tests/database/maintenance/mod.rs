@@ -16,4 +16,5 @@ mod merge_bases;
 mod paused_merges;
 mod restored_stores;
 mod retention;
+mod slow_link;
 mod verification;

@@ -114,7 +114,12 @@ def test_malformed_mutation_is_left_to_the_server(client, mutation):
 
 
 @pytest.mark.parametrize("method", ["commit", "load"])
-def test_refusal_leaves_the_write_id_free_and_spares_a_replay(client, method):
+def test_refusal_leaves_the_write_id_free_and_spares_a_replay(
+    client, cluster, create_client, method
+):
+    # If the proxy dropped the reply of the refusal, the client would have to fence the write ID.
+    client = create_client(cluster.server_urls[0], branch=client.branch)
+
     def write_score(score):
         row = {"path": "a", "score": score}
         content = {"File": [row]} if method == "load" else [mutations.upsert_row("File", row)]

@@ -3,10 +3,13 @@
 import datetime
 import decimal
 import http
+import io
 import os
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import zograph
@@ -14,6 +17,7 @@ from zograph import Column, mutations
 
 BERLIN_TIME = pd.Timestamp("2024-01-01T10:00:00+01:00")
 NAIVE_TIME = pd.Timestamp("2024-01-01T10:00:00")
+SUBSECOND_ZONE = datetime.timezone(datetime.timedelta(microseconds=10))
 
 
 def create_table(client, column_type):
@@ -56,6 +60,13 @@ def test_a_utc_offset_keeps_its_seconds(client, offset_s):
         ("int64", [http.HTTPStatus.OK, np.float16(1.5)]),
         ("int64", [pd.Period("2020"), pd.Period("2021")]),
         ("bytes", [b"a", "YQ=="]),
+        ("float64", [1.5, np.uint64(2**64 - 1)]),
+        ("float64", [np.float32("nan"), True]),
+        ("timestamp", [np.datetime64(5, "10s")]),
+        ("timestamp", [pd.Timestamp(np.datetime64("0000-01-01", "s"))]),
+        ("timestamp", [datetime.datetime(2024, 1, 1, tzinfo=SUBSECOND_ZONE)]),
+        ("int64[]", [np.ma.array([1, 2], mask=[False, True]), [3]]),
+        ("float64[]", [[1.5], np.array([2**64 - 1, 1], np.uint64)]),
         ("float64[]", [np.array([1.5]), [True]]),
         ("float64[]", [np.array([]), [True, False]]),
         ("float64[]", [np.array([np.nan, 1.5]), [True]]),
@@ -79,6 +90,8 @@ def test_an_object_column_is_not_converted(client, column_type, values):
         ("date", [datetime.date(2023, 1, 1), NAIVE_TIME.normalize()], ["2023-01-01", "2024-01-01"]),
         ("string", ["a", np.nan, pd.NA], ["a", None, None]),
         ("int64[]", [np.array([1, 2]), (3,), []], [[1, 2], [3], []]),
+        ("int64[]", [np.ma.array([1, 2]), [3]], [[1, 2], [3]]),
+        ("float64", [1.5, np.uint64(2)], [1.5, 2]),
         ("timestamp", [BERLIN_TIME, NAIVE_TIME], ["2024-01-01T09:00:00Z", "2024-01-01T10:00:00Z"]),
     ],
 )
@@ -93,6 +106,40 @@ def test_a_period_is_not_stored_as_its_ordinal(client):
     frame = pd.DataFrame({"id": [1], "value": pd.period_range("2020", periods=1, freq="Y")})
     with pytest.raises(zograph.InvalidRequestError, match="has periods"):
         client.load({"T": frame})
+
+
+@pytest.mark.parametrize("is_list", [False, True])
+def test_an_arrow_period_is_refused_unless_its_column_is_ignored(client, is_list):
+    create_table(client, "int64[]" if is_list else "int64")
+    periods = pa.array(pd.period_range("2020", periods=1, freq="Y"))
+    values = pa.ListArray.from_arrays([0, 1], periods) if is_list else periods
+    table, file = pa.table({"id": [1], "value": values}), io.BytesIO()
+    pq.write_table(table, file)
+    file.seek(0)
+    for source in table, file:
+        with pytest.raises(zograph.InvalidRequestError, match="periods"):
+            client.load({"T": source})
+    other_table = table.rename_columns(["id", "other"])
+    client.load({"T": other_table}, file_options={"ignore_unknown_columns": True})
+    assert list_values(client) == [None]
+
+
+@pytest.mark.parametrize("layout", ["plain", "dictionary", "list"])
+def test_a_date64_is_loaded_only_if_it_is_a_whole_day_in_range(client, layout):
+    create_table(client, "date[]" if layout == "list" else "date")
+
+    def load_date(time_ms):
+        # The first element is outside the slice that is loaded.
+        dates = pa.array([1, time_ms], pa.date64())
+        lists = pa.ListArray.from_arrays([0, 1, 2], dates)
+        values = {"plain": dates, "dictionary": dates.dictionary_encode(), "list": lists}[layout]
+        client.load({"T": pa.table({"id": [1], "value": values.slice(1)})})
+
+    for time_ms in -1, 86_400_000 << 32:
+        with pytest.raises(zograph.InvalidRequestError, match="column 'value' has a date64"):
+            load_date(time_ms)
+    load_date(-86_400_000)
+    assert list_values(client) == [["1969-12-31"] if layout == "list" else "1969-12-31"]
 
 
 def test_a_decimal_parameter_is_not_compared_as_text(client):

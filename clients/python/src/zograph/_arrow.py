@@ -8,6 +8,7 @@ from typing import IO, TYPE_CHECKING, Any
 
 import msgspec
 
+from . import errors
 from ._json import NON_FINITE_FLOATS
 from .options import FileOptions
 
@@ -187,6 +188,23 @@ def build_inferred_frame(
     return _assemble_frame(columns, itertools.starmap(build_series, enumerate(columns)))
 
 
+def _check_dates(name: str, array: pa.Array) -> None:
+    """Parquet stores a `date64` as a `date32`, and its writer truncates without an error."""
+    if isinstance(array, pa.ExtensionArray):
+        _check_dates(name, array.storage)
+    elif isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray):
+        if not isinstance(array, pa.MapArray):
+            _check_dates(name, array.flatten())
+    elif isinstance(array, pa.DictionaryArray) and pa.types.is_date64(array.type.value_type):
+        _check_dates(name, array.dictionary_decode())
+    elif pa.types.is_date64(array.type):
+        # Even a safe cast does not check the range of the days.
+        whole_days = array.cast(pa.date32(), safe=False).cast(pa.date64())
+        if not whole_days.equals(array):
+            message = f"column {name!r} has a date64 that is not a whole day, or is out of range"
+            raise errors.InvalidRequestError(message, {"column": name})
+
+
 def write_parquet(source: Any, file: IO[bytes], options: FileOptions) -> None:
     """Writes a pandas DataFrame, or any object with `__arrow_c_stream__`, batch by batch."""
     pandas: Any = sys.modules.get("pandas")
@@ -197,4 +215,6 @@ def write_parquet(source: Any, file: IO[bytes], options: FileOptions) -> None:
     reader = pa.RecordBatchReader.from_stream(source)
     with pq.ParquetWriter(file, reader.schema, compression="zstd") as writer:
         for batch in reader:
+            for name, array in zip(batch.schema.names, batch.columns, strict=True):
+                _check_dates(name, array)
             writer.write_batch(batch, row_group_size=_ROW_GROUP_LENGTH)

@@ -23,6 +23,7 @@ _PERIOD_PROBLEM = "periods; convert them to timestamps or text"
 _TYPE_GROUPS = (
     (bool, np.bool_),
     (np.timedelta64,),
+    (np.datetime64,),
     (numbers.Real, decimal.Decimal),
     (str,),
     (bytes, bytearray, memoryview),
@@ -39,8 +40,10 @@ def _find_type_group(value_type: type) -> tuple[type, ...]:
 def _list_elements(lists: list[Any]) -> Iterator[Any]:
     for items in lists:
         # pyarrow infers from the `dtype` of a NumPy array, even if it is empty or starts with NaN.
-        is_typed_array = isinstance(items, np.ndarray) and items.dtype != object
-        yield from np.zeros(1, items.dtype) if is_typed_array else items
+        if not isinstance(items, np.ndarray) or items.dtype == object:
+            yield from items
+        else:
+            yield items.max(initial=0) if items.dtype == np.uint64 else np.zeros(1, items.dtype)[0]
 
 
 def _is_midnight(value: Any) -> bool:
@@ -54,9 +57,25 @@ def _are_dates(values: list[Any]) -> bool:
     return not isinstance(values[0], datetime.datetime) and all(map(_is_midnight, timestamps))
 
 
+def _find_timestamp_problem(value: Any) -> str | None:
+    if isinstance(value, np.datetime64):
+        unit, unit_count = np.datetime_data(value.dtype)
+        return f"timestamps in units of {unit_count} {unit}: {value}" if unit_count != 1 else None
+    if getattr(value, "nanosecond", 0):
+        return f"a timestamp with digits below a microsecond: {value}"
+    if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:
+        return f"a timestamp outside the years 1 to 9999: {value}"
+    if (offset := value.utcoffset()) and offset.microseconds:
+        return f"a UTC offset with a fraction of a second: {value}"
+    return None
+
+
 def _find_problem(values: "pd.Series[Any]", assume_utc: bool) -> str | None:
     present = values.dropna().tolist()
     examples = dict(zip(map(type, present), present, strict=True))
+    # Unlike pandas, pyarrow does not take a `float32` NaN for a missing value.
+    if np.float32 in map(type, values):
+        examples.setdefault(np.float32, np.float32("nan"))
     groups = {_find_type_group(value_type): value for value_type, value in examples.items()}
     if groups.keys() == {(datetime.date,), (datetime.datetime,)} and _are_dates(present):
         return None
@@ -70,15 +89,21 @@ def _find_problem(values: "pd.Series[Any]", assume_utc: bool) -> str | None:
         return f"longdouble values: {examples[np.longdouble]}"
     if len(groups) > 1:
         return f"values of different types: {', '.join(map(reprlib.repr, groups.values()))}"
+    if any(issubclass(value_type, np.unsignedinteger) for value_type in examples):
+        max_value = max(int(value) for value in present if isinstance(value, np.unsignedinteger))
+        # Among floats, pyarrow reads it as a negative `int64`.
+        if max_value >= 2**63:
+            return f"an integer outside the range of int64: {max_value}"
     if _LIST_TYPES in groups:
+        if any(map(np.ma.is_masked, present)):
+            return "masked elements; fill them first"
         return _find_problem(pd.Series(list(_list_elements(present)), dtype=object), assume_utc)
     if (datetime.datetime,) in groups:
         naive_values = [value for value in present if value.utcoffset() is None]
         if 0 < len(naive_values) < len(present) and not assume_utc:
             return f"timestamps with a time zone, and one without: {naive_values[0]}"
-        for value in present:
-            if getattr(value, "nanosecond", 0):
-                return f"a timestamp with digits below a microsecond: {value}"
+    if (datetime.datetime,) in groups or (np.datetime64,) in groups:
+        return next(filter(None, map(_find_timestamp_problem, present)), None)
     return None
 
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow_array::{Array, RecordBatch};
 use arrow_ipc::writer::StreamWriter;
+use arrow_schema::{DataType, Field};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::Value;
 
@@ -39,6 +40,15 @@ fn find_first_value(array: &dyn Array) -> Option<(usize, String)> {
     })
 }
 
+/// Returns whether the integers of `field` are the ordinals of pandas periods.
+fn has_periods(field: &Field) -> bool {
+    use DataType::{FixedSizeList, LargeList, List};
+    match field.data_type() {
+        List(element) | LargeList(element) | FixedSizeList(element, _) => has_periods(element),
+        _ => field.extension_type_name() == Some("pandas.period"),
+    }
+}
+
 /// Passes the rows of `batch` to `sink`, and advances `row_number` past them.
 pub(super) fn decode_batch(
     target: &Target,
@@ -57,13 +67,17 @@ pub(super) fn decode_batch(
     let mut readers = Vec::new();
     for (field_index, (array, position)) in batch.columns().iter().zip(positions).enumerate() {
         if let Some(position) = position {
-            let has_time_zone = find_int96_marker(batch.schema_ref().field(field_index));
+            let field = batch.schema_ref().field(field_index);
+            let has_time_zone = find_int96_marker(field);
             let cell_options = CellOptions {
                 assume_utc: options.assume_utc || has_time_zone == Some(true),
                 is_int96: has_time_zone.is_some(),
             };
             let reader = create_cell_reader(array, cell_options, &size);
             let reject = |reason| locator.reject_input(name_column(position, reason));
+            if has_periods(field) {
+                return Err(reject("it has periods; convert them to timestamps or text".into()));
+            }
             readers.push((position, reader.map_err(reject)?));
         } else if !options.ignore_unknown_columns
             && let Some((index, text)) = find_first_value(array)

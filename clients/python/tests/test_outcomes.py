@@ -130,6 +130,16 @@ def test_a_change_without_a_write_id_is_resent_only_after_a_refusal(
         assert len(server.requests) == 2
 
 
+def test_a_token_creation_replaces_a_fenced_write_id(create_client):
+    fenced = (409, {"error": {"code": "write_id_fenced", "message": "", "details": {}}})
+    with ScriptedServer(fenced, (200, {"secret": "s"}), fenced) as server:
+        client = create_client(server.url)
+        assert client.create_token("t") == "s"
+        with pytest.raises(zograph.WriteIdFencedError):
+            client.create_token("t")
+    assert len({json.loads(body)["write_id"] for _, body in server.requests}) == 5
+
+
 def test_a_change_without_a_write_id_avoids_a_frozen_server(create_client, monkeypatch):
     monkeypatch.setattr("zograph._servers.RANDOM.randrange", lambda _: 0)
     reply = (200, {"secret": "s"})

@@ -1,16 +1,20 @@
 """Pins, maintenance, tokens and the state of a server."""
 
+import contextlib
 from collections.abc import Iterable
 from typing import Any, Unpack
 
 from msgspec import Raw, Struct
 
+from . import errors
 from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
 from ._session import build_request, generate_write_id
 from .models import PinInfo, RetentionInfo, Roles, TokenInfo
 from .options import BranchOptions, CompactionOptions, VersionOptions
+
+_MAX_TOKEN_WRITE_ID_COUNT = 3
 
 
 class _StartedJob(Struct):
@@ -118,6 +122,13 @@ class AdministrationOperations(JobOperations):
             # The characters of "agent/*" would include the pattern "*".
             grants[right] = [patterns] if isinstance(patterns, str) else list(patterns)
         fields = {"name": name, "grants": grants, "expires_in_s": expires_in_s}
+        # The server fences the write ID of a creation that a fault has interrupted.
+        for _ in range(_MAX_TOKEN_WRITE_ID_COUNT - 1):
+            with contextlib.suppress(errors.WriteIdFencedError):
+                return await self._send_token_creation(fields)
+        return await self._send_token_creation(fields)
+
+    async def _send_token_creation(self, fields: dict[str, Any]) -> str:
         request = build_request("POST", "/v1/tokens", {**fields, "write_id": generate_write_id()})
         return (await self._session.send_control(request, _CreatedToken)).secret
 

@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 use axum::http::Method;
-use zograph::{Runtime, generate_write_id};
+use zograph::{ErrorCode, Runtime, generate_write_id};
 use zograph_server::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
 };
@@ -13,6 +13,7 @@ use crate::client::IfMissing;
 use crate::output::{format_table, print_streamed_line};
 
 const PATH: &str = "/v1/tokens";
+const MAX_WRITE_ID_COUNT: usize = 3;
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -43,6 +44,19 @@ pub(super) enum Command {
     },
 }
 
+/// The server fences the write ID of a creation that a fault has interrupted.
+async fn create_token(client: &Client, mut request: CreateTokenRequest) -> Result<CreatedToken> {
+    for _ in 1..MAX_WRITE_ID_COUNT {
+        match client.send_change(Method::POST, PATH, &request).await {
+            Err(error) if error.code == ErrorCode::WriteIdFenced => {
+                request.write_id = Some(generate_write_id(&Runtime::system()));
+            }
+            result => return Ok(result?),
+        }
+    }
+    Ok(client.send_change(Method::POST, PATH, &request).await?)
+}
+
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let write_id = Some(generate_write_id(&Runtime::system()));
     match command {
@@ -51,7 +65,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let request = CreateTokenRequest { name, grants, expires_in_s: expires_in, write_id };
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
-            let token: CreatedToken = client.send_change(Method::POST, PATH, &request).await?;
+            let token = create_token(client, request).await?;
             let text = if output.is_json { serde_json::to_string(&token)? } else { token.secret };
             print_streamed_line(&text).map_err(|error| {
                 anyhow!("token {} was created, but its secret was not printed: {error}", token.name)

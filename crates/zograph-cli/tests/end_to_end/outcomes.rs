@@ -218,6 +218,14 @@ async fn a_change_without_write_id_is_resent_only_after_a_refusal() {
     assert_exit_code(&["job", "cancel", JOB_ID], script, 7).await;
 }
 
+#[tokio::test]
+async fn a_token_creation_is_repeated_after_its_write_id_is_fenced() {
+    let arguments = ["token", "create", "agent"];
+    let fenced = ("/v1/tokens", build_error(409, "write_id_fenced"));
+    let created = ("/v1/tokens", (200, json!({"name": "agent", "secret": "s"}).to_string()));
+    assert_exit_code(&arguments, vec![fenced.clone(), fenced, created], 0).await;
+}
+
 /// Returns a raw response that announces `body`, and has its first `byte_count` bytes.
 fn format_response((status, body): (u16, String), byte_count: usize) -> String {
     let length = body.len();

@@ -213,6 +213,17 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
     Ok(())
 }
 
+/// Replaces an `error` that asks for a resend, which the claim of `write_id` would refuse.
+fn explain_failed_creation(write_id: Option<&str>, error: Error) -> Error {
+    use ErrorCode::{StoreDenied, Throttled, Unavailable};
+    let (Some(write_id), Throttled | Unavailable | StoreDenied) = (write_id, error.code) else {
+        return error;
+    };
+    let message = format!("write {write_id:?} created no token, and needs a new ID: {error}");
+    Error::new(ErrorCode::WriteIdFenced, message)
+        .with_details(serde_json::json!({ "write_id": write_id }))
+}
+
 /// Stores a new token at most once, unless the token of `caller` is revoked.
 pub(crate) async fn create_token(
     node: &Node,
@@ -264,7 +275,8 @@ pub(crate) async fn create_token(
         }
         Ok(by_name.insert(name.clone(), (hash, token.clone())).is_none())
     })
-    .await?;
+    .await
+    .map_err(|error| explain_failed_creation(write_id.as_deref(), error))?;
     tracing::info!(name, "token created");
     if !has_marker {
         node.store_token_marker().await.map_err(|error| {

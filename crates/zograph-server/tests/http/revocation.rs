@@ -1,5 +1,6 @@
 //! The end of a caller's rights, under store faults and in open requests, on tokio's paused clock.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -358,4 +359,42 @@ async fn late_copy_of_a_revocation_keeps_a_later_token_with_that_name() {
         assert_eq!((replay.status, &replay.body["name"]), (reply.status, &reply.body["name"]));
         assert_eq!(list_token_names(&second).await, ["agent"]);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_that_fails_after_its_claim_asks_for_a_new_write_id() {
+    let mut error_codes = BTreeSet::new();
+    for delay_ms in 0..20 {
+        let (backend, service, _) = open_two_services().await;
+        create_token(&service, "root").await;
+        let send_creation = |write_id| {
+            let request = json!({"name": "agent", "write_id": write_id});
+            call_service(&service, "/v1/tokens", request, None)
+        };
+        let (reply, ()) = tokio::join!(send_creation("first"), async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            backend.set_failing_prefix(Some(TOKENS_KEY));
+        });
+        backend.set_failing_prefix(None);
+        let error_code = reply.body["error"]["code"].as_str().unwrap_or_default();
+        let write_id = match error_code {
+            "unavailable" => "first",
+            "write_id_fenced" => "second",
+            _ => continue,
+        };
+        send_creation(write_id).await.into_success();
+        error_codes.insert(error_code.to_owned());
+    }
+    assert_eq!(error_codes.len(), 2, "expected failures before and after the claim");
+}
+
+/// A known issue: the copy has the same bytes as a new request.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late copy created the token again")]
+async fn late_copy_of_a_creation_without_write_id_stores_no_token() {
+    let (_backend, first, second) = open_two_services().await;
+    create_token(&first, "agent").await;
+    revoke_token(&first, "agent").await;
+    request_token(&second, "agent", None).await;
+    assert!(list_token_names(&second).await.is_empty(), "the late copy created the token again");
 }

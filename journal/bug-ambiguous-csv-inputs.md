@@ -1,6 +1,7 @@
 # Inputs that load although they are not what their author meant
 
 These are known issues. Each could be fixed only as far as its bytes differ from those of a valid input.
+`tests/known_issues/test_ambiguous_inputs.py` has an expected failure for each.
 
 | Input | Can it be told from a valid one? | Outcome |
 |---|---|---|

@@ -46,7 +46,11 @@ impl TransferProgress {
 
     /// Returns when the current call last received content.
     pub(crate) fn get_content_time() -> Option<Instant> {
-        PROGRESS.try_with(|progress| progress.0.lock().last_content).ok().flatten()
+        PROGRESS.try_with(Self::get_last_content_time).ok().flatten()
+    }
+
+    pub(crate) fn get_last_content_time(&self) -> Option<Instant> {
+        self.0.lock().last_content
     }
 
     /// Returns the time since the last progress; `None` if the backend has reported none.

@@ -111,7 +111,7 @@ impl RequestSender {
     ) -> Result<T> {
         // The permit is held between retries, so that new calls queue instead of failing too.
         let _permit = self.acquire_permit(key, size.get_bytes()).await?;
-        let start = Instant::now();
+        let mut start = Instant::now();
         let mut backoff_index = 0;
         loop {
             let progress = TransferProgress::default();
@@ -120,6 +120,11 @@ impl RequestSender {
                 Ok(result) => return result,
                 Err(error) => error,
             };
+            // A get that was extended for its progress, and has then stalled, gets a retry too.
+            if backoff_index == 0 {
+                let content_time = progress.get_last_content_time();
+                start = content_time.filter(|it| it.elapsed() >= STALL_TIMEOUT).unwrap_or(start);
+            }
             loop {
                 let delay =
                     compute_backoff(&self.runtime, backoff_index, BASE_BACKOFF, MAX_BACKOFF);

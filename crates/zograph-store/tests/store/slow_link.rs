@@ -16,14 +16,21 @@ use zograph_store::{
 const PACKET_BYTES: usize = 16 << 10;
 
 /// Sends one packet of each response in turn.
-struct SharedLink(Mutex<Duration>);
+struct SharedLink {
+    packet_time: Mutex<Duration>,
+    /// The first response that reaches this offset stops there.
+    stall_offset: Mutex<Option<u64>>,
+}
 
 #[async_trait]
 impl Backend for SharedLink {
     async fn get_range(&self, _: &str, range: Range<u64>) -> Result<Bytes> {
         let progress = TransferProgress::start_transfer();
-        for _ in range.step_by(PACKET_BYTES) {
-            let packet_time = self.0.lock().await;
+        for offset in range.step_by(PACKET_BYTES) {
+            if self.stall_offset.lock().await.take_if(|it| *it <= offset).is_some() {
+                std::future::pending::<()>().await;
+            }
+            let packet_time = self.packet_time.lock().await;
             sleep(*packet_time).await;
             progress.record_content();
         }
@@ -52,7 +59,8 @@ impl Backend for SharedLink {
 }
 
 fn create_store(packet_time: Duration) -> Store {
-    Store::new(Arc::new(SharedLink(packet_time.into())), Runtime::seeded(1))
+    let link = SharedLink { packet_time: packet_time.into(), stall_offset: None.into() };
+    Store::new(Arc::new(link), Runtime::seeded(1))
 }
 
 #[tokio::test(start_paused = true)]
@@ -79,4 +87,14 @@ async fn get_whose_content_trickles_times_out() {
     let (store, start) = (create_store(Duration::from_secs(2)), Instant::now());
     assert!(store.get_range("key", 0..2 << 20).await.unwrap_err().is_transient());
     assert!(start.elapsed() < Duration::from_secs(130), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn get_that_stalls_after_its_timeout_is_retried() {
+    for stall_offset in (1..12).map(|index| index << 19) {
+        let packet_time = Duration::from_millis(32).into();
+        let link = SharedLink { packet_time, stall_offset: Some(stall_offset).into() };
+        let store = Store::new(Arc::new(link), Runtime::seeded(1));
+        store.get_range("key", 0..6 << 20).await.unwrap();
+    }
 }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 
-use crate::format::{ChangeRecord, Pin, PinHolder, SETTING_TREE, decode_row};
+use crate::format::{Pin, PinHolder, decode_row};
 use crate::operations::{Change, PinOperation, Request, check_length, create_missing_pin_error};
-use crate::{Branch, ChangeId, Error, ErrorCode, Result, Snapshot};
+use crate::{Branch, ChangeId, Error, ErrorCode, Result, Snapshot, Transaction};
 
 const MAX_PIN_ID_BYTES: usize = 1024;
 
@@ -133,12 +133,11 @@ impl Branch {
         }
     }
 
-    /// Returns the pin of an earlier copy of the change, or `error` if none has taken effect.
+    /// Returns the pin of an earlier copy of the change, or `error` if its write ID is undecided.
     async fn replay_or_refuse(&self, change_id: &ChangeId, error: Error) -> Result<Pin> {
-        let key = &ChangeRecord::encode_key(&change_id.write_id);
-        let read = |snapshot: Snapshot| async move { snapshot.get_row(SETTING_TREE, key).await };
-        let record = self.read_system_trees(read).await?.ok_or(error)?;
-        decode_pin(change_id, &change_id.replay_change(record)?)
+        let replay =
+            |snapshot| async move { change_id.replay_change(&Transaction::new(snapshot)).await };
+        decode_pin(change_id, &self.read_system_trees(replay).await?.ok_or(error)?)
     }
 
     async fn submit_pin_change(&self, change_id: &ChangeId, change: Change) -> Result<Pin> {

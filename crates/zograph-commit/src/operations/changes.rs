@@ -51,12 +51,22 @@ impl ChangeId {
         Ok(Self { write_id, digest: compute_digest(encode_row(request)) })
     }
 
-    /// Returns the result in `record`, which is stored under this write ID.
-    pub(crate) fn replay_change(&self, record: ChangeRecord) -> Result<Bytes> {
-        if record.digest == self.digest {
-            return Ok(record.result);
+    /// Returns the result of an earlier copy, or `None` if the write ID is undecided. Fails if it is
+    /// fenced or belongs to another request.
+    pub(crate) async fn replay_change(&self, transaction: &Transaction) -> Result<Option<Bytes>> {
+        let key = ChangeRecord::encode_key(&self.write_id);
+        match futures::try_join!(
+            transaction.get_row::<ChangeRecord>(SETTING_TREE, &key),
+            transaction.get_row(WRITE_ID_TREE, self.write_id.as_bytes())
+        )? {
+            (Some(record), _) if record.digest == self.digest => Ok(Some(record.result)),
+            (Some(ChangeRecord { version, .. }), _)
+            | (None, Some(WriteRecord::Committed { version, .. })) => {
+                Err(create_reused_error(&self.write_id, version))
+            }
+            (None, Some(WriteRecord::Fenced)) => Err(create_fenced_error(&self.write_id)),
+            (None, None) => Ok(None),
         }
-        Err(create_reused_error(&self.write_id, record.version))
     }
 
     /// Converts the failure of a step that follows the change.
@@ -95,25 +105,17 @@ pub(super) async fn decide_change(
     change: &Change,
     transaction: &mut Transaction,
 ) -> Result<Bytes> {
-    let key = ChangeRecord::encode_key(&id.write_id);
-    let (record, decision) = futures::try_join!(
-        transaction.get_row(SETTING_TREE, &key),
-        transaction.get_row(WRITE_ID_TREE, id.write_id.as_bytes())
-    )?;
+    if let Some(result) = id.replay_change(transaction).await? {
+        return Ok(result);
+    }
     let version = transaction.snapshot().version();
-    match (record, decision) {
-        (Some(record), _) => return id.replay_change(record),
-        (None, Some(WriteRecord::Fenced)) => return Err(create_fenced_error(&id.write_id)),
-        (None, Some(WriteRecord::Committed { version, .. })) => {
-            return Err(create_reused_error(&id.write_id, version));
-        }
-        (None, None) if version == 0 => return Err(scope.create_not_found_error()),
-        (None, None) => {}
+    if version == 0 {
+        return Err(scope.create_not_found_error());
     }
     free_write_id(scope, transaction, &id.write_id, false, scope.store().estimate_clock_ms())?;
     let result = apply_change(scope, change, transaction).await?;
     let record = ChangeRecord { version, digest: id.digest, result: result.clone() };
-    transaction.put(SETTING_TREE, key, encode_row(&record));
+    transaction.put(SETTING_TREE, ChangeRecord::encode_key(&id.write_id), encode_row(&record));
     transaction.put(WRITE_ID_TREE, id.write_id.clone().into(), encode_row(&WriteRecord::Fenced));
     Ok(result)
 }

@@ -123,14 +123,14 @@ impl WriteJob {
 
     /// Closes the job after `error`. An undecided write has then either committed or never will, so
     /// this returns its receipt, or else a refusal if the committer can be asked.
-    pub(crate) async fn settle_failure(&self, error: Error) -> Result<(WriteResponse, Bytes)> {
-        let Err(mut error) = self.job.explain_failure::<Infallible>(Err(error)).await;
+    pub(crate) async fn settle_failure(&self, mut error: Error) -> Result<(WriteResponse, Bytes)> {
         let undecided = self.undecided.lock().take();
         if let Some(undecided) =
             undecided.as_ref().filter(|_| error.code == ErrorCode::OutcomeUnknown)
         {
             error.code = undecided.last_code;
         }
+        let Err(error) = self.job.explain_failure::<Infallible>(Err(error)).await;
         // A job that cannot be closed now is aborted when its heartbeats stop.
         let is_closed = self.job.fail(error.clone()).await.is_ok();
         let Some(UndecidedWrite { options, payload, .. }) = undecided else { return Err(error) };

@@ -472,3 +472,44 @@ async fn a_change_and_a_commit_cannot_share_a_write_id() {
     assert_eq!(commit("second").await.unwrap_err().code, ErrorCode::WriteIdReused);
     assert_eq!(create_tag("second").await.unwrap().version, version);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_decided_write_id_is_reported_before_a_missing_tag_or_version() {
+    let database = Harness::create(1).await.database;
+    database.commit(parse(json!({"write_id": "committed", "mutations": []}))).await.unwrap();
+    database.get_write_status(parse(json!({"write_id": "fenced"}))).await.unwrap();
+    for (write_id, expected_code) in [
+        ("fenced", ErrorCode::WriteIdFenced),
+        ("committed", ErrorCode::WriteIdReused),
+        ("unused", ErrorCode::NotFound),
+    ] {
+        let deletion = parse(json!({"tag": "missing", "write_id": write_id}));
+        assert_eq!(database.delete_tag(deletion).await.unwrap_err().code, expected_code);
+        let creation = parse(json!({"tag": "v1", "version": 99, "write_id": write_id}));
+        assert_eq!(database.create_tag(creation).await.unwrap_err().code, expected_code);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_whose_job_misses_its_heartbeats_reports_no_conflict() {
+    for step in 0.. {
+        let fixture = Fixture::create(1).await;
+        let (database, connection) = fixture.start_process(Some((Fault::Error, step)));
+        let mut load = Box::pin(fixture.send_call(Call::Load, &database));
+        tokio::select! {
+            biased;
+            result = &mut load => return result.unwrap(),
+            () = connection.wait_for_state(true) => {}
+        }
+        let abort_job = async {
+            // Longer than the timeout of a write, so that a publication is undecided.
+            sleep(Duration::from_secs(70)).await;
+            let main = fixture.observer.database.node().get_branch("main").unwrap();
+            main.list_running_jobs().await.unwrap();
+            connection.is_failing.send_replace(false);
+        };
+        if let (Err(error), ()) = tokio::join!(load, abort_job) {
+            assert_ne!(error.code, ErrorCode::Conflict, "request {step}: {error}");
+        }
+    }
+}

@@ -9,7 +9,7 @@
 //!
 //! A small index, and a file that a guard names, are never kept: the import is planned again.
 //! Neither is a file that has got an older generation, whose guard would fail after the import.
-//! The new plan still keeps the other files that have changed since the first.
+//! Every plan keeps the other files that have changed since the job was opened.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +25,7 @@ use super::plan::{TableMode, TablePlan};
 use super::publish::{ImportKind, LoadResult};
 use super::reconcile::{Reconciler, request_catch_up};
 use super::scip::is_deletion_marker;
+use super::view::TreeView;
 use crate::CommitKind;
 use crate::counts::split_result;
 use crate::history::describe_commit;
@@ -192,6 +193,23 @@ impl Reconciler<'_> {
         Ok(())
     }
 
+    /// Returns whether a kept file owned the deleted row `key`, and if so has it corrected again.
+    pub(super) fn record_deletion_in_kept_file(
+        &mut self,
+        table: &TableSchema,
+        key: &Bytes,
+        old_value: &[u8],
+    ) -> Result<bool> {
+        let Some(scope) = &self.plan.import else { return Ok(false) };
+        let is_owned_by_file = table.owner.is_some_and(|owner| owner.table == scope.files);
+        let owner = table.extract_owner_key(key, old_value)?;
+        let Some(file) = owner.filter(|it| is_owned_by_file && scope.kept_keys.contains(it)) else {
+            return Ok(false);
+        };
+        self.file_changes.kept.insert(file);
+        Ok(true)
+    }
+
     /// Corrects the plan for the changes that [`Self::classify_file_changes`] has recorded.
     pub(super) async fn apply_file_changes(&mut self) -> Result<()> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
@@ -210,8 +228,8 @@ impl Reconciler<'_> {
         self.keep_files(kept).await
     }
 
-    /// Makes a repeated plan keep the files that commits have imported or deleted between
-    /// `first_version`, the base of the import's first plan, and its own base.
+    /// Makes a plan keep the files that commits have imported or deleted between `first_version`,
+    /// the base of the import's job, and its own base.
     pub(super) async fn keep_earlier_files(mut self, first_version: u64) -> Result<()> {
         let Some(scope) = self.plan.import.as_ref().filter(|it| !it.is_small) else {
             return Ok(());
@@ -228,8 +246,16 @@ impl Reconciler<'_> {
         self.plan.checked_version = base_version;
         let FileChanges { kept, edited, generation_columns, .. } =
             std::mem::take(&mut self.file_changes);
-        if let Some(key) = edited.difference(&kept).next() {
-            return Err(self.create_file_conflict(key));
+        // The edges of a file that is missing throughout are orphans, which an import deletes first.
+        let (edited_keys, tree) =
+            (Vec::from_iter(&edited - &kept), files.schema.get_primary_tree());
+        let current = TreeView::from_snapshot(self.snapshot, tree);
+        for view in self.view_checked_rows(tree).into_iter().chain([current]) {
+            let keys = Vec::from_iter(edited_keys.iter().map(|key| &**key));
+            let rows = view.get_entries(&keys).await?;
+            if let Some(index) = rows.iter().position(|row| matches!(row, Some(Some(_)))) {
+                return Err(self.create_file_conflict(&edited_keys[index]));
+            }
         }
         let older_keys = self.list_older_files(&files, &kept, &generation_columns).await?;
         self.keep_files(&kept - &older_keys).await?;

@@ -139,7 +139,7 @@ impl LoadWrite {
     ) -> Result<LoadResponse> {
         let outcome = async {
             let mut content = prepare_with_progress(&job, &progress, content).await?;
-            let (mut plan_count, mut first_base) = (0, None);
+            let mut plan_count = 0;
             loop {
                 let import = match &content {
                     OpenContent::Tables(..) => None,
@@ -149,8 +149,8 @@ impl LoadWrite {
                 let (context, mut plan, digest) =
                     prepare_with_progress(&job, &progress, build).await?;
                 plan_count += 1;
-                let checked = &*first_base.get_or_insert_with(|| context.base.clone());
-                if plan_count > 1 {
+                let checked = job.base();
+                if checked.version() < context.base.version() {
                     let site = Site::Loader { checked, namer: &context.namer };
                     let reconciler =
                         Reconciler::new(&mut plan, &context.base, &context.schema, site);

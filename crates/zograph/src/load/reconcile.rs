@@ -309,7 +309,13 @@ impl<'a> Reconciler<'a> {
                         TableMode::Load(LoadMode::Insert) | TableMode::Cascaded
                     );
                     // A patch restores the row of a kept file.
-                    if is_exclusive && (value.is_some() || patch.is_some()) {
+                    let (is_patched, restored) = (patch.is_some(), patch.flatten());
+                    if let (TableMode::Cascaded, None, Some(row)) = (table.mode, &value, &restored)
+                        && self.record_deletion_in_kept_file(schema, &key, row)?
+                    {
+                        continue;
+                    }
+                    if is_exclusive && (value.is_some() || is_patched) {
                         let reason = "was written by another commit during the load";
                         return Err(create_row_error(ErrorCode::Conflict, schema, &key, reason));
                     }

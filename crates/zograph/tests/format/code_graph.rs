@@ -12,7 +12,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::{from_value, json};
-use zograph::load::{Input, LoadContent, LoadRequest};
+use zograph::load::{Input, LoadContent, LoadRequest, Source};
 use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions};
 
@@ -49,6 +49,21 @@ async fn an_import_repairs_a_mixed_file_and_deletes_orphans() {
     let database = open_fixture().await;
     assert_eq!(list_calls(&database).await, "fg fp fq hg kg mg mq");
     import_file(&database).await;
+    assert_eq!(list_calls(&database).await, "fg fp kg mg mq");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_does_not_conflict_with_its_deletion_of_orphans() {
+    let database = open_fixture().await;
+    let mut index = std::fs::read(get_fixture_path("a.scip")).unwrap();
+    for path in (0..64).map(|number| format!("{number}.py")).chain(["b.py".to_owned()]) {
+        // A document that has only a path.
+        index.extend([0x12, path.len() as u8 + 2, 0x0a, path.len() as u8]);
+        index.extend(path.bytes());
+    }
+    let input = Input::new("index.scip", Source::Reader(Box::new(std::io::Cursor::new(index))));
+    let content = LoadContent::Scip(input, Default::default());
+    database.load(LoadRequest { content, ..Default::default() }).await.unwrap();
     assert_eq!(list_calls(&database).await, "fg fp kg mg mq");
 }
 

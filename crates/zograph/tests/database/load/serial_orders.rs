@@ -2,12 +2,14 @@
 
 use futures::future::maybe_done;
 use serde_json::{Value as Json, json};
-use zograph::load::{LoadMode, LoadOptions, LoadRequest, LoadResponse};
+use zograph::load::{
+    LoadMode, LoadOptions, LoadRequest, LoadResponse, UploadedInput, UploadedLoadStart,
+};
 use zograph::query::QueryRequest;
 use zograph::{ErrorCode, Result, RowCounts};
 
 use super::concurrency::start_load;
-use super::fixture::{Cluster, create_request};
+use super::fixture::{Cluster, create_request, limit_resources};
 use super::scip::*;
 use crate::harness::*;
 
@@ -648,6 +650,79 @@ async fn a_large_import_that_starts_again_still_keeps_the_other_files() {
                 .unwrap();
             run_steps(&serial, &steps[1..]).await;
             assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await, "{name}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_sees_the_commits_between_its_start_and_its_first_plan() {
+    let set_generation = "MATCH (f:File {path: 'repo/a.py'}) SET f.generation = 99";
+    let deletion = "MATCH (f:File {path: 'repo/a.py'}) DELETE f";
+    let options = json!({"file_values": {"generation": 6}});
+    for (step, expected) in [
+        (create_import_step("a.py", 6, options.clone()), Ok("repo/a.py")),
+        (create_import_step("new.py", 6, options.clone()), Ok("repo/new.py")),
+        (Step::Statement(deletion), Ok("repo/a.py")),
+        (Step::Statement("ALTER TABLE File ADD note STRING"), Ok("")),
+        (Step::Statement(set_generation), Err(ErrorCode::Conflict)),
+    ] {
+        let (setup, steps) = (list_code_setup(), [step]);
+        let (harness, serial) = (create_harness(&setup).await, create_harness(&setup).await);
+        let documents = vec![create_document("a.py", vec![create_reference("f5().", 5)])];
+        let index = encode_index(enlarge_index(documents));
+        let input = UploadedInput::from_content("index.scip".into(), &index);
+        let options = json!({"prune": true, "file_values": {"generation": 5}});
+        let request = parse(
+            json!({"branch": BRANCH, "write_id": "import", "inputs": [input], "scip": options}),
+        );
+        let start = harness.database.start_uploaded_load(request).await.unwrap();
+        let UploadedLoadStart::Started(load) = start else { panic!("the write ID is new") };
+        run_steps(&harness, &steps).await;
+        let result = Box::pin(load.run_load(limit_resources())).await;
+        let kept_files = result.map(|it| it.kept.kept_files.join(" ")).map_err(|it| it.code);
+        assert_eq!(kept_files, expected.map(str::to_owned));
+        if expected.is_ok() {
+            run_steps(&serial, &[create_load_step(create_large_import)]).await;
+        }
+        run_steps(&serial, &steps).await;
+        assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_follows_a_deletion_in_a_file_that_it_has_kept() {
+    let mut setup = list_code_setup();
+    setup.extend(
+        [
+            "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, file STRING, OWNED BY File VIA file)",
+            "CREATE (:Note {id: 1, file: 'repo/b.py'})",
+        ]
+        .map(Step::Statement),
+    );
+    for deletion in ["MATCH (f:File {path: 'repo/b.py'}) DELETE f", "MATCH (n:Note) DELETE n"] {
+        let import = create_import_step("b.py", 6, json!({"file_values": {"generation": 6}}));
+        let steps = [import, Step::Statement(deletion)];
+        // The reference is an import that finds both steps in one check.
+        let reference = create_harness(&setup).await;
+        let expected = run_load_beside(&reference, create_large_import(), &steps).await.unwrap();
+        // One of these is between the check by the loading process and that by the committer.
+        for poll_count in [10, 20, 40, 80] {
+            let harness = create_harness(&setup).await;
+            let request = LoadRequest { branch: BRANCH.into(), ..create_large_import() };
+            let progress = request.progress.clone();
+            let mut load = Box::pin(maybe_done(start_load(&harness.database, request).await));
+            run_steps(&harness, &steps[..1]).await;
+            let mut remaining_count = poll_count;
+            while remaining_count > 0 && futures::poll!(&mut load).is_pending() {
+                remaining_count -= u32::from(progress.get_state().phase == "publishing");
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            run_steps(&harness, &steps[1..]).await;
+            load.as_mut().await;
+            let response = load.as_mut().take_output().unwrap().unwrap();
+            assert_eq!(response.kept.kept_files, ["repo/b.py"]);
+            assert_eq!(response.counts, expected.counts, "{deletion} after {poll_count} polls");
+            assert_eq!(harness.dump(BRANCH, None).await, reference.dump(BRANCH, None).await);
         }
     }
 }

@@ -4,6 +4,7 @@ import asyncio
 import base64
 import gzip
 import re
+import shutil
 from pathlib import Path
 
 import pytest
@@ -254,6 +255,25 @@ async def test_mapping_count_fits_default_limit(cluster):
     check_behavior(
         growth_mib < 128 or mapping_count / growth_mib * unreserved_mib < default_max_map_count,
         f"{mapping_count} mappings for {growth_mib} MiB",
+    )
+
+
+@pytest.mark.known_issue
+async def test_large_log_batch_of_format_1_is_read_within_limit(cluster):
+    """The fixture has 24 commits of 30 MB, in a few batches."""
+    archive = Path(__file__).parent / "fixtures/format-1-large-batch/store.tar.xz"
+    shutil.unpack_archive(archive, cluster.directory)
+    store_url, memory_mib = cluster.directory / "store", 2048 if cluster.is_control else MEMORY_MIB
+    await cluster.require_command("upgrade", "--store", store_url)
+    server = await cluster.start_server("--memory-mib", memory_mib, store_url=store_url)
+    responses = [
+        await server.send_request("GET", "/v1/changes", after_version=version, limit=1)
+        for version in (2, 12, 19, 25)
+    ]
+    outcomes, peak_mib = count_outcomes(responses), read_peak_mib(server)
+    check_behavior(
+        set(outcomes) == {"ok"} and peak_mib <= memory_mib,
+        f"{peak_mib} MiB with --memory-mib {memory_mib}, outcomes {dict(outcomes)}",
     )
 
 

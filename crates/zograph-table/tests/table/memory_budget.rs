@@ -117,3 +117,23 @@ fn caches_are_evicted_for_a_large_reservation() {
         budget.try_reserve(MemoryClass::Write, budget.get_max_bytes(MemoryClass::Write)).is_ok()
     );
 }
+
+/// A known issue: see `journal/bug-largest-requests-starve.md`.
+#[test]
+#[should_panic(expected = "the large request was refused")]
+fn large_request_gets_memory_under_sustained_overload() {
+    const ATTEMPT_COUNT: usize = 1_000;
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let max_bytes = budget.get_max_bytes(MemoryClass::Request);
+    let reserve_bytes = |byte_count| budget.try_reserve(MemoryClass::Request, byte_count).ok();
+    let mut small_requests = [(); 10].map(|()| reserve_bytes(max_bytes / 10));
+    // Each small request ends in turn. The large one retries before the next small one arrives.
+    let is_admitted = (0..ATTEMPT_COUNT).any(|attempt| {
+        let index = attempt % small_requests.len();
+        small_requests[index] = None;
+        let large_request = reserve_bytes(max_bytes / 2);
+        small_requests[index] = reserve_bytes(max_bytes / 10);
+        large_request.is_some()
+    });
+    assert!(is_admitted, "the large request was refused {ATTEMPT_COUNT} times");
+}

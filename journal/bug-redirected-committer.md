@@ -7,4 +7,5 @@
   pause. Its receiver passed it on once it had read that head from its own store. That fixed the test below, but the further gets of the head made two
   fault tests fail: `a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go_on` (a commit p99 of 1.1 and 1.7 s) and
   `a_reader_waits_through_several_failed_successors`. A get after every reply would exceed S3's request rate for the head's key with 400 senders.
-- **Test:** `test_commit_is_not_lost_if_committer_is_redirected_to_copy`, which is expected to fail.
+- **Same cause:** If the endpoint of another server moves to a copy, that server still forwards its commits to the committer of the original.
+- **Test:** `test_commit_is_not_lost_if_committer_is_redirected_to_copy` and `test_server_that_is_redirected_to_copy_does_not_commit_in_original`, which are expected to fail.

@@ -70,3 +70,27 @@ async def test_commit_is_not_lost_if_committer_is_redirected_to_copy(cluster):
         stored_count >= acknowledged_count,
         f"{acknowledged_count} commits are acknowledged, and the original has {stored_count}",
     )
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_server_that_is_redirected_to_copy_does_not_commit_in_original(cluster):
+    """Only the endpoint of the client's server changes. The committer still uses the original."""
+    copy = await cluster.start_emulator()
+    original = endpoint = await cluster.start_emulator()
+    store_port = await cluster.start_store_proxy(lambda *_: endpoint)
+    committer = await cluster.start_server()
+    server = await cluster.start_server(store_port=store_port)
+    await committer.commit_mutations(create_table("Item"))
+    for sender in [committer, server] * 3:
+        await sender.commit_mutations(create_upsert("Item", 0))
+    await asyncio.sleep(0.4)
+    await copy_objects(original, copy)
+    endpoint = copy
+    if cluster.is_control:
+        await server.kill_process()
+        server = await cluster.start_server(store_port=store_port)
+    response = await server.send_commit(create_upsert("Item", 1))
+    body = await committer.require_success(
+        "POST", "/v1/query", query="MATCH (item:Item) WHERE item.id > 0 RETURN count(*)"
+    )
+    check_behavior(body["rows"] == [[0]], f"the original has a commit for the copy: {response}")

@@ -323,6 +323,11 @@ impl Branch {
     }
 
     async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
+        let copy_status = &self.0.scope.context.identity.copy_status;
+        if copy_status.get_completion() == Completion::Missing {
+            // A rescan may have restored the state of the backup. The router reports a failing store.
+            drop(Box::pin(copy_status.confirm_backup(self.store())).await);
+        }
         if (request.get_write_id().is_some() || matches!(request, Request::Status { .. }))
             && self.is_in_backup()
             && let Some(outcome) = Box::pin(self.replay_in_backup(&request)).await

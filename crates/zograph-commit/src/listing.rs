@@ -76,7 +76,19 @@ impl Node {
         let names = self.list_names_with_losses(None, usize::MAX).await?;
         match names.into_iter().find_map(|(_, loss)| loss) {
             Some(error) => Err(error),
-            None => self.check_database().await.map(drop),
+            None => {
+                self.check_database().await?;
+                self.check_heads_of_format_1().await
+            }
+        }
+    }
+
+    /// Like [`Self::check_lost_heads`], but makes no request if this node has read a head of a database
+    /// that never had format 1.
+    pub(crate) async fn check_heads_of_format_1(&self) -> Result<()> {
+        match self.context.identity.get_database_id() {
+            Some(id) if !id.is_upgraded() => Ok(()),
+            _ => Box::pin(self.check_lost_heads()).await,
         }
     }
 
@@ -86,7 +98,9 @@ impl Node {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<(BranchName, Option<Error>)>> {
-        if let Completion::Backup(_) = self.context.identity.copy_status.get_completion() {
+        if let Completion::Backup(_) | Completion::Missing =
+            self.context.identity.copy_status.get_completion()
+        {
             // Finds a killed backup, whose new heads may not exist yet.
             self.check_database().await?;
         }
@@ -130,6 +144,7 @@ impl Node {
         is_selected: impl Fn(&str) -> bool,
         deadline: Option<Instant>,
     ) -> Result<BranchPage> {
+        self.check_heads_of_format_1().await?;
         let (mut after, mut page) = (after.map(str::to_owned), BranchPage::default());
         let mut name_count = limit.saturating_add(1).clamp(MIN_READ_AHEAD_COUNT, LIST_PAGE_SIZE);
         loop {

@@ -12,16 +12,12 @@ use zograph_store::{ObjectInfo, Store, StoreError, encode_object};
 use zograph_table::OwnerId;
 
 use crate::identity::publication::read_optional_object;
+use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
 use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, format_intent_prefix, list_names};
 use crate::{BranchName, Error, Result};
 
 const INTENT_PREFIX: &str = "intents/";
 const LOST_HEAD_PREFIX: &str = "lost-heads/";
-pub(crate) const UNPUBLISHED_NAME_PREFIX: &str = "unpublished-names/";
-
-pub(crate) fn format_unpublished_name_key(name: &str) -> String {
-    BranchName::format_key(UNPUBLISHED_NAME_PREFIX, name)
-}
 
 /// Declares that the intents of `name` in `store` belong to no head yet.
 pub(crate) async fn declare_unpublished_name(store: &Store, name: &str) -> Result<()> {

@@ -25,7 +25,10 @@ impl Node {
             let stored = read_optional_object(store, TOKENS_KEY).await;
             stored.map(|stored| pending.resolve_object(TOKENS_KEY, stored))
         };
-        let pending = self.context.identity.copy_status.get_pending_objects();
+        let copy_status = &self.context.identity.copy_status;
+        // Finds a killed backup, whose tokens may not be stored yet.
+        copy_status.confirm_backup(store).await?;
+        let pending = copy_status.get_pending_objects();
         let (object, marker) =
             futures::join!(read_object(pending), read_optional_object(store, MARKER_KEY));
         let (mut object, has_marker) = (object?, matches!(marker, Ok(Some(_))));

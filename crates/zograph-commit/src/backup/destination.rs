@@ -11,6 +11,7 @@ use super::{Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusa
 use crate::collection::Roots;
 use crate::format::{CheckpointRef, StoredHead};
 use crate::identity::publication::{hash_content, read_optional_object};
+use crate::identity::read_marker;
 use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
@@ -54,13 +55,21 @@ impl Backup {
 
     /// Fails if another database has the head of `main`. A process that found the destination empty
     /// creates that head without a swap of the state, and no publication replaces it.
+    ///
+    /// It also fails if the destination has been emptied since `copy_id` was reserved in the marker
+    /// of `main`, which no publication writes.
     pub(super) async fn check_destination_id(&self) -> Result<()> {
         let main = BranchName::new(MAIN_BRANCH)?;
         let object = read_optional_object(&self.destination, main.head_key()).await?;
+        let reserved_id = read_marker(&self.destination, &main).await?;
         match object.map(|it| StoredHead::decode(main.head_key(), it.bytes, it.etag)) {
             Some(Ok(stored)) if stored.head.database_id != self.copy_id => Err(create_refusal(
                 "holds another database, which was created during this backup, and may have some \
                  of this backup's branches",
+            )),
+            _ if reserved_id != Some(self.copy_id) => Err(create_refusal(
+                "was emptied or replaced during this backup, and may have some of this backup's \
+                 objects",
             )),
             _ => Ok(()),
         }

@@ -24,18 +24,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::sleep;
-use zograph_store::{Store, encode_object};
+use zograph_store::{ETag, Store, encode_object};
 
 use crate::collection::{Roots, delete_unreachable_objects};
 use crate::format::{Bounds, DatabaseId, OpenJob};
+use crate::identity::delete_stale_declarations;
 use crate::identity::publication::{
     self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
-use crate::name::list_names;
 use crate::operations::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
-use crate::retired_names::{
-    UNPUBLISHED_NAME_PREFIX, declare_unpublished_name, format_unpublished_name_key,
-};
+use crate::retired_names::declare_unpublished_name;
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, TOKENS_KEY, generate_write_id, reserve_database_id,
@@ -136,6 +134,7 @@ impl Node {
         options: BackupOptions,
     ) -> Result<BackupReport> {
         let source_id = self.check_database().await?;
+        self.check_heads_of_format_1().await?;
         if options.rescan {
             repair::repair_marker(&destination, source_id).await?;
         }
@@ -202,7 +201,7 @@ impl Backup {
     async fn run_to_end(&self) -> Result<BackupReport> {
         let mut attempt_count = 1;
         let published = loop {
-            match self.run_attempt().await {
+            match self.run_attempt(attempt_count > 1).await {
                 Err(error) if is_transient(&error) && attempt_count < MAX_ATTEMPTS => {
                     tracing::warn!(%error, "the backup continues from later heads");
                     sleep(RETRY_DELAY * attempt_count).await;
@@ -211,14 +210,22 @@ impl Backup {
                 result => break result?,
             }
         };
-        let deleted_object_count = self.clean_up(&published).await.map_err(|error| {
+        let result = self.clean_up(&published).await;
+        let result = match self.check_destination_id().await {
+            Err(error) if error.code == ErrorCode::Conflict => return Err(error),
+            check => result.and_then(|object_count| check.map(|()| object_count)),
+        };
+        let deleted_object_count = result.map_err(|error| {
             let message = format!("the backup is complete, but its cleanup failed: {error}");
             Error::new(error.code, message)
         })?;
         Ok(BackupReport { deleted_object_count, ..self.create_report(&published) })
     }
 
-    async fn run_attempt(&self) -> Result<Published> {
+    async fn run_attempt(&self, is_retry: bool) -> Result<Published> {
+        if is_retry {
+            self.check_destination_id().await?;
+        }
         if self.options.rescan {
             self.repair_state().await?;
         }
@@ -420,11 +427,7 @@ impl Backup {
 
     /// Returns the number of expired objects.
     async fn clean_up(&self, published: &Published) -> Result<u64> {
-        let names =
-            list_names(&self.destination, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
-        let names = names.iter().map(BranchName::as_str);
-        let names = names.filter(|name| published.cut.contains_key(*name));
-        self.destination.delete(names.map(format_unpublished_name_key).collect()).await?;
+        delete_stale_declarations(&self.destination).await?;
         let object_count = self.delete_expired_objects(published).await?;
         let (old_hash, bytes) = (published.last_backup_hash, encode_object(&published.state));
         Replacement { key: LAST_BACKUP_KEY.to_owned(), old_hash, bytes }
@@ -441,6 +444,9 @@ impl Backup {
             if stored.head.state.control.bounds == Bounds::default() {
                 return Ok(0);
             }
+            // Each deletion then requires a head of this copy that continues the published one.
+            let bytes = encode_object(&stored.head.to_copy(self.copy_id));
+            branch.0.heads.observe_head_object(bytes, ETag(String::new()), 0)?;
             delete_unreachable_objects(&Roots::load(&branch, stored.clone()).await?).await
         };
         let counts = stream::iter(published.scanned_names.clone()).map(sweep_branch);

@@ -9,8 +9,10 @@ use zograph_store::{StoreError, read_format_version};
 use super::HeadTracker;
 use crate::context::{BranchScope, Context};
 use crate::format::{DatabaseId, Head, StoredHead};
+use crate::identity::publication::read_optional_object;
 use crate::identity::{Continuity, create_missing_database_error, read_marker};
 use crate::name::HEAD_PREFIX;
+use crate::retired_names::format_lost_head_key;
 use crate::{BranchName, Error, MAIN_BRANCH, Result};
 
 /// Reads the head of `name` without opening the branch in the node.
@@ -95,7 +97,8 @@ impl HeadTracker {
     /// fails if the store no longer holds this process's database.
     pub(crate) async fn find_head_evidence(&self) -> Result<Option<String>> {
         let marker = read_marker(self.scope.store(), self.scope.name());
-        let (marker, other_evidence) = futures::try_join!(marker, async {
+        let loss = self.find_loss_in_format_1();
+        let (marker, loss, other_evidence) = futures::try_join!(marker, loss, async {
             match self.is_main() {
                 true => self.find_database_evidence().await,
                 false => read_database_id(&self.scope.context).await.map(|_| None),
@@ -106,7 +109,18 @@ impl HeadTracker {
             true => format!("{key} exists; if the first backup was interrupted, run it again"),
             false => format!("{key} exists"),
         };
-        Ok(marker.map(describe_marker).or(other_evidence))
+        Ok(marker.map(describe_marker).or(loss).or(other_evidence))
+    }
+
+    /// Describes the marker that the upgrade has written if this name had lost its head.
+    async fn find_loss_in_format_1(&self) -> Result<Option<String>> {
+        let database_id = self.scope.context.identity.get_database_id();
+        if self.is_main() || database_id.is_some_and(|id| !id.is_upgraded()) {
+            return Ok(None);
+        }
+        let key = format_lost_head_key(self.scope.name().owner());
+        let marker = read_optional_object(self.scope.store(), &key).await?;
+        Ok(marker.map(|_| format!("{key} exists")))
     }
 
     /// Covers a database of format 1, which has no markers. An intent of format 2 proves nothing:

@@ -3,14 +3,35 @@
 //! A marker is written after its head and before a record is published, so a marker without a head
 //! proves that the head is lost. It holds the database's ID.
 
+use std::collections::BTreeSet;
+
 use tokio::time::sleep;
 use zograph_store::{Store, StoreError, SwapOutcome, decode_object, encode_object};
 
 use crate::format::DatabaseId;
-use crate::name::HEAD_PREFIX;
+use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 const MAX_RESERVATION_TRIES: u32 = 12;
+
+pub(crate) const UNPUBLISHED_NAME_PREFIX: &str = "unpublished-names/";
+
+pub(crate) fn format_unpublished_name_key(name: &str) -> String {
+    BranchName::format_key(UNPUBLISHED_NAME_PREFIX, name)
+}
+
+/// Deletes the declarations of the names whose markers prove that they have had a head.
+pub(crate) async fn delete_stale_declarations(store: &Store) -> Result<()> {
+    let names = list_names(store, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
+    if names.is_empty() {
+        return Ok(());
+    }
+    let markers = list_names(store, MARKER_PREFIX, None, usize::MAX).await?;
+    let used_names: BTreeSet<_> = markers.iter().map(BranchName::as_str).collect();
+    let names = names.iter().map(BranchName::as_str).filter(|name| used_names.contains(name));
+    let keys = names.map(format_unpublished_name_key).collect();
+    Ok(store.delete(keys).await?)
+}
 
 /// Writes the marker of `name`, whose head must exist in `store`.
 pub async fn register_branch(store: &Store, name: &BranchName, id: DatabaseId) -> Result<()> {

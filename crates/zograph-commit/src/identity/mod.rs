@@ -16,7 +16,10 @@ use parking_lot::Mutex;
 use zograph_table::OwnerId;
 
 pub(crate) use head_guard::{Continuity, HeadGuard};
-pub(crate) use markers::{agree_on_database_id, read_marker};
+pub(crate) use markers::{
+    UNPUBLISHED_NAME_PREFIX, agree_on_database_id, delete_stale_declarations,
+    format_unpublished_name_key, read_marker,
+};
 pub use markers::{register_branch, reserve_database_id};
 use publication::CopyStatus;
 

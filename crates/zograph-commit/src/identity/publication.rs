@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{ETag, Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
 
+use super::delete_stale_declarations;
 use crate::format::Head;
 use crate::name::HEAD_PREFIX;
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
@@ -115,6 +116,8 @@ pub(crate) enum Completion {
     #[default]
     Unknown,
     Backup(State),
+    /// The state is lost. A rescan may restore it, and a write detaches the copy.
+    Missing,
     /// No backup can follow.
     Final,
 }
@@ -125,6 +128,7 @@ impl Completion {
     pub(crate) async fn is_current(self, store: &Store) -> Result<bool> {
         match self {
             Self::Backup(state) => Ok(Box::pin(read_state(store)).await? == Some(state)),
+            Self::Missing => Ok(Box::pin(read_state(store)).await?.is_none()),
             completion => Ok(completion == Self::Final),
         }
     }
@@ -144,11 +148,15 @@ impl CopyStatus {
         let _guard = self.completion_lock.lock().await;
         if self.get_completion() == outdated {
             let (state, pending) = read_publication(store).await?;
-            let state = state.filter(|state| state.phase != Phase::Detached);
+            let latest = match state {
+                None => Completion::Missing,
+                Some(State { phase: Phase::Detached, .. }) => Completion::Final,
+                Some(state) => Completion::Backup(state),
+            };
             let mut completion = self.completion.lock();
             // This process may have detached the copy meanwhile.
             if completion.0 == outdated {
-                *completion = (state.map_or(Completion::Final, Completion::Backup), pending);
+                *completion = (latest, pending);
             }
         }
         Ok(())
@@ -157,9 +165,10 @@ impl CopyStatus {
     /// Whether nothing had written to the backup when this call began. A [`Completion`] alone can be
     /// older than a head, which is read concurrently with the state or comes from a peer.
     pub(crate) async fn confirm_backup(&self, store: &Store) -> Result<bool> {
-        while let completion @ Completion::Backup(_) = self.get_completion() {
+        while let completion @ (Completion::Backup(_) | Completion::Missing) = self.get_completion()
+        {
             if completion.is_current(store).await? {
-                return Ok(true);
+                return Ok(completion != Completion::Missing);
             }
             Box::pin(self.complete_backup(store, completion)).await?;
         }
@@ -172,13 +181,21 @@ impl CopyStatus {
             if self.is_store_unchecked.load(Relaxed) {
                 store.check_put_conditions().await?;
             }
-            let phase = Phase::Detached;
+            let (phase, mut has_deleted_declarations) = (Phase::Detached, false);
             while let state = complete_publication(store).await?
                 && state.is_none_or(|state| state.phase != phase)
             {
+                // The last backup may have been killed before its cleanup.
+                delete_stale_declarations(store).await?;
+                has_deleted_declarations = true;
                 // A lost state is created, so that no rescan can repair it beside this writer.
                 let initial = State { generation: 1, nonce: 0, phase, tokens_hash: None };
                 replace_state(store, state, State { phase, ..state.unwrap_or(initial) }).await?;
+            }
+            // An overtaken backup can declare a name after the detachment.
+            if !has_deleted_declarations && let Err(error) = delete_stale_declarations(store).await
+            {
+                tracing::warn!(%error, "cannot delete the declarations of published names");
             }
             *self.completion.lock() = (Completion::Final, PendingObjects::default());
             Ok(())
@@ -313,7 +330,7 @@ pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>>
             Ok(()) => {
                 replace_state(store, Some(state), State { phase: Phase::Complete, ..state })
                     .await?;
-                delete_parts(store, state.generation).await?;
+                delete_parts(store).await?;
             }
             // A part is missing if another process has completed the publication.
             Err(error) if read_state(store).await? == Some(state) => return Err(error),
@@ -325,8 +342,10 @@ pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>>
 async fn apply_parts(store: &Store, state: State, part_count: u64) -> Result<()> {
     let apply = |replacement: Replacement| async move {
         let Replacement { key, bytes, .. } = &replacement;
+        // The marker of `main` precedes every backup, and its loss reveals an emptied destination.
         if replacement.apply(store).await?
             && let Some(name) = BranchName::parse_head_key(key)
+            && name.as_str() != MAIN_BRANCH
         {
             let id = decode_object::<Head>(key, bytes)?.database_id;
             register_branch(store, &name, id).await?;
@@ -343,9 +362,13 @@ async fn apply_parts(store: &Store, state: State, part_count: u64) -> Result<()>
     Ok(())
 }
 
-/// Also deletes the parts of the backups that failed to commit up to `max_generation`.
-async fn delete_parts(store: &Store, max_generation: u64) -> Result<()> {
+/// Deletes the parts of all complete generations, including those of backups that failed to commit.
+async fn delete_parts(store: &Store) -> Result<()> {
     let keys = store.list(PREFIX).await?.into_iter().map(|object| object.key);
+    // After the listing, which may be of a database that replaced this one during a pause.
+    let Some(State { generation, phase, .. }) = read_state(store).await? else { return Ok(()) };
+    let is_publishing = matches!(phase, Phase::Publishing { .. });
+    let max_generation = generation.saturating_sub(is_publishing.into());
     let keys = keys.filter(|key| parse_part_generation(key).is_some_and(|it| it <= max_generation));
     Ok(store.delete(keys.collect()).await?)
 }

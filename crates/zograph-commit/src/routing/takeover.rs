@@ -133,7 +133,7 @@ impl Router {
         };
         if let NameUse::Unpublished = name_use {
             let store = self.scope.store().clone();
-            let key = retired_names::format_unpublished_name_key(self.scope.name().as_str());
+            let key = crate::identity::format_unpublished_name_key(self.scope.name().as_str());
             self.scope.runtime().spawn(async move { drop(store.delete(vec![key]).await) }).detach();
         }
         if stored.head.state.position == 0 {

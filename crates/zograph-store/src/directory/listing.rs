@@ -72,3 +72,37 @@ fn read_object_info(root: &Path, key: String) -> io::Result<ObjectInfo> {
         modified_ms: convert_to_unix_ms(metadata.modified()?),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// Returns the shortest of 50 listings of the first key among `file_count`.
+    fn measure_first_page(file_count: usize) -> Duration {
+        let root = tempfile::tempdir().unwrap();
+        for index in 0..file_count {
+            fs::write(root.path().join(index.to_string()), "").unwrap();
+        }
+        let measure_listing = |_| {
+            let start = Instant::now();
+            assert_eq!(list_page(root.path(), "", "", 1).unwrap().objects.len(), 1);
+            start.elapsed()
+        };
+        (0..50).map(measure_listing).min().unwrap()
+    }
+
+    /// A known issue: each page reads and sorts the whole directory.
+    #[test]
+    #[should_panic(expected = "depends on the size of the directory")]
+    fn cost_of_a_page_is_independent_of_the_size_of_its_directory() {
+        let [small, large] = [2, 4000].map(measure_first_page);
+        assert!(
+            large < small * 10,
+            "the time of a page depends on the size of the directory: {small:?}, {large:?}"
+        );
+    }
+}

@@ -228,7 +228,13 @@ impl Database {
         while before_version > min_version {
             let page_length = (before_version - min_version).min(LOG_PAGE_LENGTH as u64);
             let entries =
-                read_log_entries(&handle, Some(before_version), page_length as usize).await?;
+                match read_log_entries(&handle, Some(before_version), page_length as usize).await {
+                    // The branch was given up, so any of its commits may be a change.
+                    Err(error) if error.code == ErrorCode::NotFound => {
+                        return Ok(Some(before_version - 1));
+                    }
+                    entries => entries?,
+                };
             before_version -= entries.len().max(1) as u64;
             for entry in entries {
                 let commit = describe_commit(branch, entry)?;

@@ -125,8 +125,17 @@ impl Database {
         self.open_state(branch, version).await
     }
 
+    /// Opens a commit that a log or a lineage names. Those of a given-up branch count as expired.
     pub(super) async fn open_revision(&self, revision: &Revision) -> Result<State> {
-        self.open_state(&revision.branch, Some(revision.version)).await
+        let result = self.open_state(&revision.branch, Some(revision.version)).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::NotFound)
+            && Box::pin(self.get_branch(&revision.branch)?.read_head()).await?.is_none()
+        {
+            let message =
+                format!("{revision} is unavailable, because its branch was lost and given up");
+            return Err(Error::new(ErrorCode::VersionExpired, message));
+        }
+        result
     }
 
     /// Lists the merge bases: the commits of `common` from which no other of them descends.

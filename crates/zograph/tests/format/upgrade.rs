@@ -186,3 +186,27 @@ async fn a_cursor_from_before_the_upgrade_stays_valid() {
     );
     assert_eq!(page.send(&store.start_process()).await.unwrap()["changes"][0]["key"]["path"], "01");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_was_lost_in_format_1_is_damage_until_it_is_given_up() {
+    let (mut objects, _) = read_fixture(1);
+    objects.remove("heads/deleted").unwrap();
+    let store = SharedStore::create(1, &objects).await;
+    let report = Database::upgrade_store(store.connect()).await.unwrap();
+    let list_error_codes = async || {
+        let database = Database::from_store(store.connect(), NodeOptions::default()).await.unwrap();
+        let destination = SharedStore::create(2, &Objects::new()).await.connect();
+        let log_request = serde_json::from_value(json!({"branch": "deleted"})).unwrap();
+        let collection_request = serde_json::from_value(json!({"all_branches": true})).unwrap();
+        let errors = [
+            database.get_log(log_request).await.err(),
+            database.back_up(destination, Default::default()).await.err(),
+            database.node().list_branches(None, 100).await.err(),
+            database.collect_garbage(collection_request).await.err(),
+        ];
+        errors.map(|error| error.map(|error| error.code))
+    };
+    assert_eq!(list_error_codes().await, [Some(ErrorCode::Damaged); 4]);
+    store.connect().delete(Vec::from_iter(report.damaged_branches)).await.unwrap();
+    assert_eq!(list_error_codes().await, [Some(ErrorCode::NotFound), None, None, None]);
+}

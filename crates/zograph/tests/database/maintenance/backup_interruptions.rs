@@ -172,3 +172,158 @@ async fn first_backup_fails_if_a_delayed_put_creates_another_database_in_its_des
         assert!(backup.await.is_err(), "request {request_count}");
     }
 }
+
+async fn read_backup_state(cluster: &Cluster) -> bytes::Bytes {
+    cluster.objects.get("backup/state").await.unwrap().bytes
+}
+
+async fn delete_all_objects(cluster: &Cluster) {
+    cluster.objects.delete(&Vec::from_iter(cluster.list_keys(""))).await.unwrap();
+}
+
+/// Returns a source, and a backup with objects that have since expired in the source.
+async fn create_backup_with_expired_objects() -> (Cluster, Cluster) {
+    let (source, writer) = Cluster::create(1).await;
+    writer.commit_fragment("main", upsert_files("f", 20, 1)).await;
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    writer.commit_fragment("main", upsert_files("f", 20, 2)).await;
+    writer.compact(json!({})).await;
+    writer.set_retention("main", 0).await;
+    writer.collect_all().await;
+    source.advance_time(Duration::ZERO).await;
+    (source, destination)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_backup_deletes_no_object_of_a_database_that_replaced_its_destination() {
+    let (other_source, writer) = Cluster::create(2).await;
+    writer.commit_fragment("main", upsert_files("other", 20, 1)).await;
+    // Its second backup is killed after its commit, so it needs the objects under `backup/`.
+    let other = other_source.create_empty_store();
+    try_backup(&other_source, &other).await.unwrap();
+    let (connection, first_state) = (other.start_process(), read_backup_state(&other).await);
+    let mut other_backup = Box::pin(run_backup(&writer, &connection, Default::default()));
+    while read_backup_state(&other).await == first_state {
+        assert!(connection.pause_during(1, &mut other_backup).await);
+    }
+    drop(other_backup);
+    for request_count in 1.. {
+        let (source, destination) = create_backup_with_expired_objects().await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let old_state = read_backup_state(&destination).await;
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            return assert!(request_count > 10);
+        }
+        if read_backup_state(&destination).await == old_state {
+            continue;
+        }
+        delete_all_objects(&destination).await;
+        other.copy_objects_to(&destination).await;
+        connection.resume();
+        drop(backup.await);
+        destination.assert_undamaged().await;
+    }
+}
+
+/// A known issue: a deletion has no condition, and the restored database has the same keys.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted files of the restored database")]
+async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
+    for request_count in 1.. {
+        let (source, destination) = create_backup_with_expired_objects().await;
+        let restored = source.create_empty_store();
+        try_backup(&destination, &restored).await.unwrap();
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        delete_all_objects(&destination).await;
+        restored.copy_objects_to(&destination).await;
+        connection.resume();
+        let result = backup.await;
+        if !restored.list_keys("data/").is_subset(&destination.list_keys("data/")) {
+            assert!(result.is_err(), "request {request_count}");
+            panic!("request {request_count} deleted files of the restored database");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_backup_and_restore_fail_if_their_destination_is_emptied() {
+    for is_restore in [false, true] {
+        let mut unnoticed_counts = Vec::new();
+        for request_count in 1.. {
+            let (database, _writer, copy) = create_outdated_backup(1).await;
+            let source = if is_restore { copy } else { database };
+            let destination = source.create_empty_store();
+            let (process, connection) = (source.start_process(), destination.start_process());
+            let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+            if !connection.pause_during(request_count, &mut backup).await {
+                // The backup is over after its last request.
+                assert_eq!(unnoticed_counts, [request_count - 1]);
+                break;
+            }
+            let has_started = !destination.list_keys("branch-names/main").is_empty();
+            delete_all_objects(&destination).await;
+            connection.resume();
+            if backup.await.is_ok() && has_started {
+                unnoticed_counts.push(request_count);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_reader_of_the_copy_has_the_tokens_of_a_killed_backup() {
+    for has_repaired_state in [false, true] {
+        let (source, _writer, destination) = create_outdated_backup(1).await;
+        let reader = destination.start_process();
+        if has_repaired_state {
+            destination.objects.delete(&["backup/state".to_owned()]).await.unwrap();
+        }
+        assert!(!has_new_file(&reader, "main").await);
+        let (process, connection) = (source.start_process(), destination.start_process());
+        if has_repaired_state {
+            run_backup(&process, &connection, RESCAN).await.unwrap();
+        }
+        source.objects.put(TOKENS_KEY, encode_object("second")).await.unwrap();
+        let old_state = read_backup_state(&destination).await;
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        while read_backup_state(&destination).await == old_state {
+            assert!(connection.pause_during(1, &mut backup).await);
+        }
+        let (tokens, _) = reader.database.node().read_tokens_object().await.unwrap();
+        assert_eq!(tokens.unwrap().bytes, encode_object("second"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_call_does_not_detach_a_copy_whose_lost_state_was_repaired() {
+    let (source, _writer, destination) = create_outdated_backup(1).await;
+    destination.objects.delete(&["backup/state".to_owned()]).await.unwrap();
+    let reader = destination.start_process();
+    let log = to_json(reader.database.get_log(parse(json!({}))).await.unwrap());
+    run_backup(&source.start_process(), &destination.start_process(), RESCAN).await.unwrap();
+    let write_id = log["commits"][0]["write_id"].as_str().unwrap();
+    assert!(reader.get_branch("main").resolve_write(write_id, false).await.unwrap().is_some());
+    try_backup(&source, &destination).await.unwrap();
+}
+
+/// A known issue: every backup first completes the publication, which needs all of its parts.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rescan has failed")]
+async fn rescan_repairs_a_killed_backup_that_has_lost_its_parts() {
+    let (source, _writer, destination) = create_outdated_backup(1).await;
+    let (process, connection) = (source.start_process(), destination.start_process());
+    let old_state = read_backup_state(&destination).await;
+    let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+    while read_backup_state(&destination).await == old_state {
+        assert!(connection.pause_during(1, &mut backup).await);
+    }
+    destination.objects.delete(&Vec::from_iter(destination.list_keys("backup/0"))).await.unwrap();
+    let result = run_backup(&source.start_process(), &destination.start_process(), RESCAN).await;
+    result.expect("the rescan has failed");
+}

@@ -22,9 +22,7 @@ async fn give_up_release(has_own_files: bool) -> (Cluster, Rows) {
     writer.commit("main", upsert_files("main", 20, 2)).await;
     writer.compact(json!({})).await;
     let rows = writer.dump("hotfix", None).await;
-    cluster.advance_time(Duration::ZERO).await;
-    let keys = ["heads/release", "branch-names/release"].map(str::to_owned);
-    cluster.objects.delete(&keys).await.unwrap();
+    delete_head_and_marker_of_release(&cluster).await;
     (cluster, rows)
 }
 
@@ -77,4 +75,66 @@ async fn objects_of_an_interrupted_backup_leave_their_name_free_in_the_copy() {
     process.pause();
     destination.start_process().fork("feature", "main").await;
     destination.assert_undamaged().await;
+}
+
+async fn delete_head_and_marker_of_release(cluster: &Cluster) {
+    cluster.advance_time(Duration::ZERO).await;
+    let keys = ["heads/release", "branch-names/release"].map(str::to_owned);
+    cluster.objects.delete(&keys).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn name_that_was_given_up_stays_unused_in_a_copy_promoted_after_a_killed_backup() {
+    const DECLARATION_KEY: &str = "unpublished-names/release";
+    for is_already_promoted in [false, true] {
+        let (source, writer) = Cluster::create(1).await;
+        let copy = source.create_empty_store();
+        try_backup(&source, &copy).await.unwrap();
+        writer.fork("release", "main").await;
+        writer.commit_fragment("release", upsert_files("release", 20, 1)).await;
+        writer.fork("hotfix", "release").await;
+        let (process, connection) = (source.start_process(), copy.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        while copy.list_keys("heads/").len() == 1 {
+            assert!(connection.pause_during(1, &mut backup).await);
+        }
+        drop(backup);
+        let declaration = copy.objects.get(DECLARATION_KEY).await.unwrap();
+        if is_already_promoted {
+            copy.commit_in_new_epoch("main", json!([upsert_file("first", 1)])).await;
+            copy.objects.put(DECLARATION_KEY, declaration.bytes).await.unwrap();
+        }
+        copy.commit_in_new_epoch("main", json!([upsert_file("second", 1)])).await;
+        delete_head_and_marker_of_release(&copy).await;
+        assert_name_stays_unused(&copy, &writer.dump("hotfix", None).await).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_of_a_given_up_branch_has_diffs_row_histories_and_merges() {
+    let (cluster, _) = give_up_release(true).await;
+    let process = cluster.start_process();
+    let delete_hotfix =
+        || process.database.delete_branch(parse(json!({"branch": "hotfix", "force": false})));
+    assert_error(delete_hotfix().await, ErrorCode::Conflict, "unmerged");
+    process.commit("hotfix", json!([upsert_file("fix", 1)])).await;
+    let request = json!({"branch": "hotfix", "from_branch": "main"});
+    // `main` has changed 20 rows, `release` has added 20, and `hotfix` one.
+    assert_eq!(process.diff(request).await.len(), 41);
+    let request = parse(json!({"branch": "hotfix", "table": "File", "key": {"path": "fix"}}));
+    let history = process.database.get_row_history(request).await.unwrap();
+    assert_eq!((history.changes.len(), history.is_truncated), (1, true));
+
+    process.fork("expected", "main").await;
+    process.commit("expected", upsert_files("release", 20, 1)).await;
+    process.commit("expected", json!([upsert_file("fix", 1)])).await;
+    process.merge("hotfix", "main", "fail").await.unwrap();
+    delete_hotfix().await.unwrap();
+    for _ in 0..3 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    let reader = cluster.start_process();
+    assert_eq!(reader.dump("main", None).await, reader.dump("expected", None).await);
+    cluster.assert_undamaged().await;
 }

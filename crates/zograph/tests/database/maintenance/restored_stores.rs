@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::timeout;
 use zograph::ErrorCode;
-use zograph_commit::format::Head;
+use zograph_commit::format::{Head, PinHolder};
 use zograph_store::{Backend, decode_object, encode_object};
 
 use super::backup::*;
@@ -126,4 +126,42 @@ async fn branch_with_a_bound_above_its_head_publishes_and_collects_files() {
     process.commit("main", json!([{"op": "drop_table", "table": "Imports"}])).await;
     assert!(process.collect_all().await.deleted_file_count > 0);
     cluster.assert_undamaged().await;
+}
+
+/// A known issue: without a record of the change, its loss looks like a later deletion.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "replaced the only copy of the tag")]
+async fn backup_refuses_a_source_that_has_lost_a_tag_of_an_earlier_release() {
+    let source = create_idle_database(1).await;
+    let (restored, destination) = (source.clone_store().await, source.create_empty_store());
+    // Like a tag of `88436a9`, this pin has no change record.
+    let holder = PinHolder::Tag { write_id: "tag".to_owned() };
+    let main = source.start_process().get_branch("main");
+    main.create_pin_during("tag/release", None, None, holder, |_| async {}).await.unwrap();
+    try_backup(&source, &destination).await.unwrap();
+    for _ in 0..MANY_EPOCHS {
+        let process = restored.start_process();
+        process.set_retention("main", 3600).await;
+        process.database.node().shut_down().await;
+    }
+    commit_in_many_epochs(&restored, true).await;
+    let result = try_backup(&restored, &destination).await;
+    assert!(result.is_err(), "the backup has replaced the only copy of the tag");
+}
+
+/// A known issue: commit times never decrease, because a search by time needs their order.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is ahead of the store's clock")]
+async fn commit_after_one_that_is_dated_in_the_future_has_the_time_of_the_store() {
+    let future = Cluster::create(1).await.0;
+    future.advance_time(EIGHT_DAYS).await;
+    future.commit_in_new_epoch("main", json!([upsert_file("a", 1)])).await;
+    // The clock of a new cluster starts where that of `future` did.
+    let cluster = Cluster::create(2).await.0.create_empty_store();
+    future.copy_objects_to(&cluster).await;
+    let process = cluster.start_process();
+    let version = process.commit("main", json!([upsert_file("a", 2)])).await;
+    let time_ms = process.get_branch("main").read_log_entry(version).await.unwrap().time_ms;
+    let clock_ms = process.database.store().read_clock_ms().await.unwrap();
+    assert!(time_ms <= clock_ms + 60_000, "{time_ms} is ahead of the store's clock, {clock_ms}");
 }

@@ -20,7 +20,7 @@ async fn check_large_commits(interval: Duration) {
         writer.try_commit("main", json!([upsert("File", row)])).await
     };
     for result in join_all((0..8).map(commit_row)).await {
-        result.map_err(|error| error.code).expect("a large commit failed");
+        assert!(result.is_ok(), "a large commit failed: {:?}", result.unwrap_err().code);
     }
 }
 

@@ -77,12 +77,17 @@ async fn followers_give_the_answers_and_errors_of_local_reads_of_every_kind() {
                 response.unwrap().error_for_status().unwrap().bytes().await.unwrap()
             };
             let [forwarded, local] = [read_body(&committer).await, read_body(&follower).await];
-            // Batches also end by time, so only the last cursor is the same for a long result.
-            let find_last_batch =
-                |body: &[u8]| body.rsplit(|&it| it == b'\n').nth(2).map(|it| it[..40].to_vec());
+            // Batches also end by time, so those of a long result and their cursors can differ.
+            let join_batches = |body: &[u8]| {
+                let lines = serde_json::Deserializer::from_slice(body).into_iter::<Value>();
+                let lines = lines.map(Result::unwrap);
+                Vec::from_iter(
+                    lines.flat_map(|it| it["rows"].as_array().cloned().unwrap_or(vec![it])),
+                )
+            };
             match row_count {
                 3 => assert_eq!(forwarded, local),
-                _ => assert_eq!(find_last_batch(&forwarded), find_last_batch(&local)),
+                _ => assert!(join_batches(&forwarded) == join_batches(&local)),
             }
         }
         for (path, request) in posts {

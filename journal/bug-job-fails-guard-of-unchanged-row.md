@@ -7,3 +7,4 @@
   Rewriting the runs without those rows would leave the rows that change during that rewrite.
 - **Cost:** One more lookup for a failing guard, and one stored marker for each such row, which is never deleted. Earlier releases ignore the tree.
 - **Test:** `a_row_that_no_longer_matches_a_job_stays_unchanged_for_guards` in `queries/large_jobs.rs`.
+  The simulator's checker no longer accepts this conflict.

@@ -127,13 +127,6 @@ impl Checker<'_> {
         };
         match self.find_change(version) {
             Some(Change::Commit { steps, .. }) => steps.iter().any(is_write),
-            // This job writes again each row that a commit has changed while it ran.
-            Some(Change::Statement(Statement::Job(Update::IncrementByBalance { .. }))) => {
-                let commit = self.timelines.find_commit(self.branch, version);
-                let start = commit.map_or(version, |it| self.calls[it.call_index].start.version);
-                let get_row = |state: &TableState| state.rows.get(&(id?, 0)).cloned();
-                (start + 1..version).any(|it| self.is_changed(it, Table::Account, get_row))
-            }
             _ => self.can_replace_files(version),
         }
     }
@@ -148,11 +141,10 @@ impl Checker<'_> {
             }
             _ => (false, &[Table::Account, Table::Link]),
         };
+        let get_definition = |it: &TableState| (it.identities.clone(), it.schema.clone());
         let is_invalidation = |&version: &u64| {
             self.can_replace_files(version)
-                || Table::ALL
-                    .iter()
-                    .any(|&table| self.is_changed(version, table, |it| it.schema.clone()))
+                || Table::ALL.iter().any(|&table| self.is_changed(version, table, get_definition))
                 || !is_row_local
                     && (self.can_rewrite_account(version, None)
                         || tables

@@ -6,7 +6,7 @@ use zograph::ErrorCode::{self, Conflict};
 use zograph::branches::OnConflict;
 
 use super::tables::identity::{
-    group_tables, list_replaced_rows, remove_abandoned_tables, remove_replaced_columns,
+    group_tables, is_unified, list_replaced_rows, remove_abandoned_tables, remove_replaced_columns,
     unite_identities,
 };
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
@@ -25,6 +25,8 @@ pub(super) struct Merged {
     pub(super) unknown_rows: BTreeSet<(Table, Key)>,
     /// What one merge base has dropped and another has changed. `tables` has these.
     ambiguous_drops: ModifiedItems,
+    /// Each has one table with an ambiguous drop, whose name another has in `tables`.
+    shadowed_tables: Vec<Self>,
 }
 
 /// The columns of a row that count as changed on both sides; `None` is the row's existence.
@@ -79,51 +81,96 @@ impl Merged {
             column.is_none_or(|id| columns.is_ok_and(|columns| columns.contains_key(&id)))
         });
         let right = &*right;
-        let modified_items = &base.list_modified_items([&right.clone().into(), &left]);
+        let merge_bases = [&right.clone().into(), &left];
         let mut merged = Self { tables: Tables::default(), ..left.clone() };
         for table in Table::ALL {
-            let states = [&base.tables, right, &left.tables].map(|side| side.get(table).ok());
-            // A table whose name another has taken is absent from every merge of these bases.
-            let Some(states) = group_tables(states, true).pop() else { continue };
-            let (empty, no_items) = (Self::default(), ModifiedItems::new());
-            let (base, modified_items) = if states[0].is_some() || !base.unknown_rows.is_empty() {
-                (&base, modified_items)
-            } else {
-                (&empty, &no_items)
-            };
-            let [first, second] = [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
-                Merger { on_conflict, modified_items, has_unresolved_conflict: false }
-                    .merge_schema(table, states.map(|state| Some(&state?.schema)))
-            });
-            let Some(schema) = merged.unite_schemas(table, first, second) else { continue };
-            let mut state = TableState { schema, ..unite_identities(states) };
-            for key in list_keys(&states[1..]) {
-                let [(row, mut ambiguity), (other_row, _)] =
-                    [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
-                        base.merge_row(&state.schema, (table, key), states, on_conflict)
-                    });
-                ambiguity.extend(left.get_ambiguity((table, key)).into_iter().filter(|column| {
-                    column.is_none_or(|id| state.schema.columns.contains_key(&id))
-                }));
-                let mut row = row.or(other_row);
-                if row.is_none() && !ambiguity.is_empty() {
-                    ambiguity.insert(None);
-                    row = left.tables.find_row(table, key).cloned();
-                }
-                state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
-                merged.ambiguous_rows.remove(&(table, key));
-                if !ambiguity.is_empty() {
-                    merged.ambiguous_rows.insert((table, key), ambiguity);
-                    merged.unknown_rows.extend(base.unknown_rows.get(&(table, key)));
+            let mut results = Vec::new();
+            for (base, states) in base.group_sides(table, [right, &left.tables], true) {
+                let has_base = states[0].is_some() || !base.unknown_rows.is_empty();
+                let base = if has_base { base } else { &Self::default() };
+                results.extend(merged.clone().add_table(table, states, base, merge_bases));
+            }
+            let Some(result) = results.pop() else { continue };
+            merged = result;
+            for mut shadowed in results {
+                if !is_unified(table, [&shadowed, &merged].map(|it| &it.tables.0[&table]), sides) {
+                    shadowed.tables.0.retain(|other, _| *other == table);
+                    shadowed.shadowed_tables.clear();
+                    merged.shadowed_tables.push(shadowed);
                 }
             }
-            merged.tables.0.insert(table, state);
         }
         merged.mark_dangling_links([right, &left.tables]);
         replaced_values
             .into_iter()
             .for_each(|(row, column)| merged.mark_replaced_value(row, column));
         merged
+    }
+
+    /// Adds the merge of `states`, which are one table in `base` and in the two `merge_bases`. Returns
+    /// `None` if every resolution of their conflicts drops it.
+    fn add_table(
+        mut self,
+        table: Table,
+        states: [Option<&TableState>; 3],
+        base: &Self,
+        merge_bases @ [_, left]: [&Self; 2],
+    ) -> Option<Self> {
+        let modified_items = &base.list_modified_items(merge_bases);
+        let [first, second] = [OnConflict::Target, OnConflict::Source].map(|on_conflict| {
+            Merger { on_conflict, modified_items, has_unresolved_conflict: false }
+                .merge_schema(table, states.map(|state| Some(&state?.schema)))
+        });
+        let schema = self.unite_schemas(table, first, second)?;
+        let mut state = TableState { schema, ..unite_identities(states) };
+        for key in list_keys(&states[1..]) {
+            let [(row, mut ambiguity), (other_row, _)] = [OnConflict::Target, OnConflict::Source]
+                .map(|on_conflict| {
+                    base.merge_row(&state.schema, (table, key), states, on_conflict)
+                });
+            ambiguity.extend(
+                left.get_ambiguity((table, key)).into_iter().filter(|column| {
+                    column.is_none_or(|id| state.schema.columns.contains_key(&id))
+                }),
+            );
+            let mut row = row.or(other_row);
+            if row.is_none() && !ambiguity.is_empty() {
+                ambiguity.insert(None);
+                row = left.tables.find_row(table, key).cloned();
+            }
+            state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
+            self.ambiguous_rows.remove(&(table, key));
+            if !ambiguity.is_empty() {
+                self.ambiguous_rows.insert((table, key), ambiguity);
+                self.unknown_rows.extend(base.unknown_rows.get(&(table, key)));
+            }
+        }
+        self.tables.0.insert(table, state);
+        Some(self)
+    }
+
+    /// Splits the name `table` in this base and in `sides` into distinct tables, as [`group_tables`]
+    /// does. Each comes with its base: one of `shadowed_tables`, or else this one.
+    fn group_sides<'a>(
+        &'a self,
+        table: Table,
+        sides: [&'a Tables; 2],
+        unifies_added: bool,
+    ) -> Vec<(&'a Self, [Option<&'a TableState>; 3])> {
+        let [base, mut source, mut target] =
+            [&self.tables, sides[0], sides[1]].map(|side| side.get(table).ok());
+        let mut groups = Vec::new();
+        for shadowed in &self.shadowed_tables {
+            let Ok(state) = shadowed.tables.get(table) else { continue };
+            if !base.is_some_and(|base| is_unified(table, [state, base], sides)) {
+                let states = group_tables([Some(state), source, target], unifies_added)[0];
+                (source, target) = (source.xor(states[1]), target.xor(states[2]));
+                groups.push((shadowed, states));
+            }
+        }
+        let other_groups = group_tables([base, source, target], unifies_added);
+        groups.extend(other_groups.into_iter().map(|states| (self, states)));
+        groups
     }
 
     /// A link of one of `bases` whose account the merge may lack is ambiguous, and so is the account.
@@ -209,20 +256,22 @@ impl Merged {
         &self,
         [source, target]: [&Tables; 2],
         on_conflict: OnConflict,
-        modified_items: &ModifiedItems,
         unifies_added: bool,
     ) -> Result<Tables, ErrorCode> {
-        let mut merger = Merger { on_conflict, modified_items, has_unresolved_conflict: false };
         let mut merged = Tables::default();
-        let (empty, no_items) = (Self::default(), ModifiedItems::new());
+        let sides = [source, target].map(|side| Self::from(side.clone()));
         let groups = Table::ALL.into_iter().flat_map(|table| {
-            let states = [&self.tables, source, target].map(|side| side.get(table).ok());
-            group_tables(states, unifies_added).into_iter().map(move |states| (table, states))
+            let groups = self.group_sides(table, [source, target], unifies_added);
+            groups.into_iter().map(move |group| (table, group))
         });
-        for (table, states) in groups {
-            let base = if states[0].is_some() { self } else { &empty };
-            merger.modified_items = if states[0].is_some() { modified_items } else { &no_items };
+        for (table, (base, states)) in groups {
+            let base = if states[0].is_some() { base } else { &Self::default() };
+            let modified_items = &base.list_modified_items(sides.each_ref());
+            let mut merger = Merger { on_conflict, modified_items, has_unresolved_conflict: false };
             let schema = merger.merge_schema(table, states.map(|state| Some(&state?.schema)));
+            if merger.has_unresolved_conflict {
+                return Err(Conflict);
+            }
             let Some(schema) = schema else { continue };
             let mut state = TableState { schema, ..unite_identities(states) };
             for key in list_keys(&states[1..]) {
@@ -230,14 +279,16 @@ impl Merged {
                     base.merge_row(&state.schema, (table, key), states, on_conflict);
                 let is_resolved =
                     on_conflict != OnConflict::Fail && !base.unknown_rows.contains(&(table, key));
-                merger.has_unresolved_conflict |= !conflicts.is_empty() && !is_resolved;
+                if !conflicts.is_empty() && !is_resolved {
+                    return Err(Conflict);
+                }
                 state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
             }
-            merger.has_unresolved_conflict |= merged.0.insert(table, state).is_some();
+            if merged.0.insert(table, state).is_some() {
+                return Err(Conflict);
+            }
         }
-        if merger.has_unresolved_conflict {
-            return Err(Conflict);
-        } else if on_conflict == OnConflict::Fail {
+        if on_conflict == OnConflict::Fail {
             return merged.check_endpoints();
         }
         // A dangling link gets its account back if the winning side has it, and is dropped otherwise.

@@ -43,7 +43,7 @@ impl<'a> Sides<'a> {
         let source_tables = source.tables.clone().rename_ids(&renames);
         let sides = [&source_tables, &target.tables];
         let modified_items = base.list_modified_items(sides.map(|it| it.clone().into()).each_ref());
-        let mut tables = base.merge_sides(sides, on_conflict, &modified_items, unifies_added)?;
+        let mut tables = base.merge_sides(sides, on_conflict, unifies_added)?;
         for state in tables.0.values_mut() {
             state.aliases = renames.clone();
             state.aliases.retain(|alias, id| alias != id && state.schema.columns.contains_key(id));

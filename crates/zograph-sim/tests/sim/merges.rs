@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use zograph::ErrorCode;
 use zograph::branches::OnConflict;
-use zograph_sim::workload::{BRANCHES, Change, Response, Session, Statement, Step, Table};
+use zograph_sim::workload::{BRANCHES, Change, Query, Response, Session, Statement, Step, Table};
 
 use crate::scenario::*;
 
@@ -222,6 +222,41 @@ fn a_drop_of_two_unified_columns_applies_to_a_side_that_has_restored_one() {
             let outcome = session.read(&session.cluster.get_server(0), FORK, None, None).await;
             let Some(Ok(Response::Rows { rows, .. })) = outcome else { panic!("{outcome:?}") };
             assert_eq!(Vec::from_iter(rows.accounts[&1].keys()), ["balance", "label"]);
+        });
+    }
+}
+
+#[test]
+fn table_that_one_merge_base_replaced_and_another_changed_conflicts_with_its_drop() {
+    for (on_conflict, expected_error, has_table) in [
+        (OnConflict::Source, None, false),
+        (OnConflict::Target, None, true),
+        (OnConflict::Fail, Some(ErrorCode::Conflict), true),
+    ] {
+        run_scenario(1, create_options(2), move |session| async move {
+            let write_note = |id| Step::WriteRow { table: Table::Note, id, label: Some(id) };
+            let merge =
+                |source, version, on_conflict| Change::Merge { source, version, on_conflict };
+            let third = BRANCHES[2];
+            for (branch, change) in [
+                (MAIN, create_commit([Step::CreateNotes, write_note(-1)])),
+                (FORK, Change::Fork { source: MAIN, version: 3 }),
+                (MAIN, create_commit([Step::DropNotes, Step::CreateNotes, write_note(-2)])),
+                (FORK, create_commit([write_note(-3)])),
+                (third, Change::Fork { source: MAIN, version: 4 }),
+                (MAIN, create_commit([Step::DropNotes])),
+                // `main` has dropped the new table, and gets the old one back.
+                (MAIN, merge(FORK, 2, OnConflict::Source)),
+                // The fork accepts the drop of the old table, and gets the new one.
+                (FORK, merge(third, 1, OnConflict::Source)),
+            ] {
+                commit_change(&session, branch, change).await;
+            }
+            assert_eq!(merge_fork(&session, on_conflict).await, expected_error);
+            let query = Query::Select { table: Table::Note, column: "label", min: -1000 };
+            let outcome =
+                session.run_query(&session.cluster.get_server(0), MAIN, None, query).await;
+            assert_eq!(outcome.unwrap().is_ok(), has_table);
         });
     }
 }

@@ -19,6 +19,17 @@ const FORK: &str = BRANCHES[1];
 /// Records a call that `code` refuses after `commit_count` increments of the account 2, and returns
 /// whether the checker accepts it. The store has denied requests before the call.
 fn is_accepted(branch: &'static str, change: Change, code: ErrorCode, commit_count: usize) -> bool {
+    let increment = create_commit([Step::IncrementBalance { id: 2, amount: 1 }]);
+    is_accepted_after(branch, change, code, vec![increment; commit_count])
+}
+
+/// Like [`is_accepted`], with `commits` as the concurrent commits to `main`.
+fn is_accepted_after(
+    branch: &'static str,
+    change: Change,
+    code: ErrorCode,
+    commits: Vec<Change>,
+) -> bool {
     let report = simulate(0, move |simulator| async move {
         let workload = WorkloadOptions { retention_s: Some(3600), ..WorkloadOptions::default() };
         let session = Session::start(Cluster::start(simulator, create_options(1)), workload).await;
@@ -31,8 +42,8 @@ fn is_accepted(branch: &'static str, change: Change, code: ErrorCode, commit_cou
         sleep(Duration::from_secs(30)).await;
 
         let index = session.begin_call(branch, Request::Write { write_id: "id".into(), change });
-        for _ in 0..commit_count {
-            commit_change(&session, MAIN, increment(2)).await;
+        for commit in commits {
+            commit_change(&session, MAIN, commit).await;
         }
         session.end_call(index, Some(Err(Error::new(code, "AccessDenied"))), None);
         check_session(&session, 1).await;
@@ -66,6 +77,16 @@ fn a_conflict_needs_a_documented_cause() {
     ] {
         let actual = is_accepted(branch, change.clone(), ErrorCode::Conflict, commit_count);
         assert_eq!(actual, expected, "{change:?} beside {commit_count} commits");
+    }
+}
+
+#[test]
+fn recreated_table_invalidates_one_attempt_of_an_update() {
+    for (recreation_count, expected) in [(1, false), (2, true)] {
+        let job = Change::Statement(Statement::Job(Update::IncrementByBalance { min: 0 }));
+        let mut commits = vec![create_commit([Step::CreateNotes])];
+        commits.resize(1 + recreation_count, create_commit([Step::DropNotes, Step::CreateNotes]));
+        assert_eq!(is_accepted_after(MAIN, job, ErrorCode::Conflict, commits), expected);
     }
 }
 

@@ -186,6 +186,17 @@ pub(in crate::check) fn remove_replaced_columns(sides: [&mut Tables; 3]) -> Vec<
     values
 }
 
+/// Returns whether one of `sides` has unified the two `states` of the name `table`.
+pub(in crate::check) fn is_unified(
+    table: Table,
+    states: [&TableState; 2],
+    sides: [&Tables; 2],
+) -> bool {
+    let has_both =
+        |side: &TableState| states.iter().all(|it| !it.identities.is_disjoint(&side.identities));
+    sides.iter().flat_map(|side| side.get(table)).any(has_both)
+}
+
 /// Lists the rows that one merge base has in a table that the other has replaced, if one of `sides`
 /// has unified the two tables. `states` are the base of the merge bases, and those two.
 pub(in crate::check) fn list_replaced_rows(
@@ -200,10 +211,7 @@ pub(in crate::check) fn list_replaced_rows(
             continue;
         };
         let Some((old, new)) = old_right.or(old_left).zip(new_right.or(new_left)) else { continue };
-        let has_both = |side: &TableState| {
-            [old, new].iter().all(|it| !it.identities.is_disjoint(&side.identities))
-        };
-        if sides.iter().flat_map(|side| side.get(table)).any(has_both) {
+        if is_unified(table, [old, new], sides) {
             rows.extend(old.rows.keys().map(|key| ((table, *key), None)));
         }
     }

@@ -163,8 +163,11 @@ impl Checker<'_> {
         let mut earlier_columns = (*self.window.start()..version)
             .filter_map(|version| self.get_table(version, table))
             .flat_map(|state| &state.schema.columns);
+        let is_added =
+            |id| new.schema.columns.contains_key(id) && !old.schema.columns.contains_key(id);
         !old.schema.indexes.keys().eq(new.schema.indexes.keys())
             || new.schema.columns.keys().any(|id| old.schema.dropped_columns.contains(id))
+            || earlier_columns.clone().any(|(id, _)| is_added(id))
             || earlier_columns
                 .any(|(id, name)| new.schema.get_column(name).is_ok_and(|it| it != *id))
     }

@@ -230,7 +230,7 @@ impl LoadWrite {
         loop {
             for _ in 0..MAX_CATCH_UP_ROUND_COUNT {
                 let latest = job.branch().get_snapshot(None).await?;
-                let schema = Schema::read_snapshot(&latest).await?;
+                let schema = plan.record_removed_columns(&*Schema::read_snapshot(&latest).await?);
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
                 let (change_count, _) =
                     Reconciler::new(&mut plan, &latest, &schema, site).apply_changes().await?;

@@ -1,12 +1,12 @@
 //! The uploaded runs of a load, and how they are applied to a branch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
-use zograph_graph::{ColumnSchema, Direction, Ownership, Schema, TableId, TableSchema};
+use zograph_graph::{ColumnId, ColumnSchema, Direction, Ownership, Schema, TableId, TableSchema};
 use zograph_table::{Run, TreeId};
 
 use super::kept_files::ImportScope;
@@ -91,6 +91,8 @@ pub(super) struct LoadPlan {
     /// Becomes `LoadResult::upload_digest`.
     pub(super) upload_digest: Option<String>,
     pub(super) tables: BTreeMap<TableId, TablePlan>,
+    /// The columns of `tables` that a restore has removed. `patch_runs` may lack their values.
+    pub(super) removed_columns: BTreeSet<(TableId, ColumnId)>,
     /// The rows of the inputs, and the index entries.
     pub(super) loaded_runs: BTreeMap<TreeId, Run>,
     /// Created endpoints and corrections for concurrent commits: newest first, above `loaded_runs`.
@@ -144,6 +146,30 @@ impl LoadPlan {
         self.patch_runs.get(&tree).into_iter().flatten().chain(self.loaded_runs.get(&tree))
     }
 
+    /// Returns `schema` with the loaded columns that it has no record of as dropped ones, so that the
+    /// runs decode under it. A restore of a version before a column was added leaves no record.
+    pub(super) fn record_removed_columns(&mut self, schema: &Schema) -> Schema {
+        let mut tables = schema.list_tables().to_vec();
+        for current in &mut tables {
+            let is_written =
+                |it: &&TablePlan| it.mode != TableMode::Referenced || self.create_missing_endpoints;
+            let Some(table) = self.tables.get(&current.id).filter(is_written) else { continue };
+            for column in &table.schema.columns {
+                let is_same_column = |other: &ColumnSchema| {
+                    other.identities.iter().any(|it| column.identities.contains(it))
+                };
+                if current.find_column_by_id(column.id).is_none()
+                    && !current.columns.iter().any(is_same_column)
+                    && let Err(index) = current.dropped_column_ids.binary_search(&column.id)
+                {
+                    Arc::make_mut(current).dropped_column_ids.insert(index, column.id);
+                    self.removed_columns.insert((current.id, column.id));
+                }
+            }
+        }
+        Schema::from_tables(tables)
+    }
+
     /// Fails if a change between the base version and `snapshot`, which has `schema`, invalidates
     /// the runs.
     pub(super) async fn check_schema(&self, snapshot: &Snapshot, schema: &Schema) -> Result<()> {
@@ -183,6 +209,10 @@ impl LoadPlan {
         Ok(table.is_compatible(current)
             && schema.find_table(&table.schema.name).is_none_or(|named| named.id == current.id)
             && !table.schema.columns.iter().any(is_name_reused)
+            && !current
+                .columns
+                .iter()
+                .any(|it| self.removed_columns.contains(&(current.id, it.id)))
             && current.list_restored_columns(snapshot, self.base_version).await?.is_empty())
     }
 

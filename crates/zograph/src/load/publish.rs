@@ -89,11 +89,15 @@ async fn publish_runs(
     mut plan: LoadPlan,
     transaction: &mut Transaction,
 ) -> Result<(LoadResult, u64)> {
-    let schema = Schema::read(transaction).await?;
+    let stored_schema = Schema::read(transaction).await?;
+    let schema = plan.record_removed_columns(&stored_schema);
     let site = Site::Committer(transaction);
     let (_, patch) =
         Reconciler::new(&mut plan, transaction.snapshot(), &schema, site).apply_changes().await?;
     plan.apply_runs(transaction);
+    if schema != *stored_schema {
+        schema.write(&stored_schema, transaction)?;
+    }
     let mut tables = Vec::new();
     for (id, table) in &plan.tables {
         let tree = table.schema.get_primary_tree();

@@ -446,6 +446,11 @@ that still has the previous database's seed writes other rows than it expects. T
 
 That run's database was not kept, so the cause is shown to be sufficient, but was not observed there. Stop every generator before replacing a database.
 
+A model tester repeated that run with one generator and 16 servers on one loaded machine, through a relay that recorded every request. Its own checker
+replayed the record, and compared the log, the receipts, all 70 tables and the reverse edges; it detected a value that was changed on purpose.
+Neither it, the read-back nor `verify` found a violation: once on `88436a9` with 166,641 commits, and twice on `3e8f4a2` with 89,642 and 180,013.
+The generator lagged by up to 20 s at the highest rate, so the overload was milder than in the original run.
+
 ### Neighbours again
 
 `neighbours --servers 4 --duration 10` at `28aff83` with LTO, on one machine of 8 cores: beside each of the 16 neighbours, the small commits' p99 was 0.95 to 1.22

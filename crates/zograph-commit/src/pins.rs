@@ -33,7 +33,10 @@ impl Branch {
         };
         match self.send_pin(id, version, retention, holder, create).await {
             // The version or the branch may be gone since an earlier copy took effect.
-            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired) => {
+            Err(error)
+                if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired)
+                    || self.is_unwritable_backup(&error) =>
+            {
                 self.replay_or_refuse(change_id, error).await
             }
             result => result,
@@ -101,7 +104,12 @@ impl Branch {
         id: &str,
         retention: Duration,
     ) -> Result<Pin> {
-        let expires_at_ms = self.compute_expiry(Some(retention)).await?;
+        let expires_at_ms = match self.compute_expiry(Some(retention)).await {
+            Err(error) if self.is_unwritable_backup(&error) => {
+                return self.replay_or_refuse(change_id, error).await;
+            }
+            result => result?,
+        };
         let change = Change::RenewPin { id: id.to_owned(), expires_at_ms };
         self.change_existing_pin(change_id, id, change).await
     }
@@ -149,6 +157,12 @@ impl Branch {
     pub async fn release_pin(&self, pin: &Pin) -> Result<bool> {
         let receipt = self.submit(Request::Pin(PinOperation::Release(pin.clone()))).await?;
         Ok(decode_row("reply", &receipt.result)?)
+    }
+
+    /// Returns whether `error` may come from the clock's probe in a full or read-only backup,
+    /// where a change must still replay.
+    fn is_unwritable_backup(&self, error: &Error) -> bool {
+        matches!(error.code, ErrorCode::StoreDenied | ErrorCode::Unavailable) && self.is_in_backup()
     }
 
     async fn compute_expiry(&self, retention: Option<Duration>) -> Result<Option<u64>> {

@@ -22,11 +22,31 @@ async fn query_rows(store: &Path, options: &[&str], text: &str) -> Value {
     run_on_store(store, &[&["query", text], options].concat()).await.into_json()["rows"].take()
 }
 
-#[tokio::test]
-async fn a_store_with_a_killed_committer_and_job_opens_whole_and_continues_its_backup() {
+async fn copy_fixture() -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let copy = Command::new("cp").args(["-R", FIXTURE]).arg(directory.path()).status().await;
     assert!(copy.unwrap().success());
+    directory
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cancelled load has committed")]
+async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
+    let directory = copy_fixture().await;
+    let store = directory.path().join("store");
+    let bytes = std::fs::read(store.join("heads/loading")).unwrap();
+    let head = StoredHead::decode("loading", bytes.into(), ETag(String::new())).unwrap().head;
+    let job_id = head.state.control.jobs[0].id.to_text("loading");
+    run_on_store(&store, &["job", "cancel", &job_id]).await.into_json();
+    let mut load = create_command(&["load", "-b", "loading", "--write-id", "killed", "File=-"]);
+    let outcome = run_command(load.arg("--store").arg(&store), "path,size\nz,1\n").await;
+    assert_ne!(outcome.exit_code, Some(0), "the cancelled load has committed");
+    assert_eq!(outcome.exit_code, Some(3), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_store_with_a_killed_committer_and_job_opens_whole_and_continues_its_backup() {
+    let directory = copy_fixture().await;
     let [store, backup] = ["store", "backup"].map(|name| directory.path().join(name));
     let read_head = |name| {
         let bytes = std::fs::read(store.join("heads").join(name)).unwrap();

@@ -49,6 +49,23 @@ async fn killed_backup_is_verified_and_restored_without_a_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn changes_of_pins_replay_in_a_copy_without_a_put() {
+    let create_and_renew_pin = async |database: &zograph::Database| {
+        let request = json!({"retention_s": 3600, "write_id": "create"});
+        let pin = database.create_pin(serde_json::from_value(request).unwrap()).await.unwrap();
+        let request = json!({"pin_id": pin.pin_id, "retention_s": 7200, "write_id": "renew"});
+        to_json(database.renew_pin(serde_json::from_value(request).unwrap()).await.unwrap())
+    };
+    let (source, writer) = Cluster::create(1).await;
+    let expected = create_and_renew_pin(&writer.database).await;
+    let backup = source.create_empty_store();
+    try_backup(&source, &backup).await.unwrap();
+    let reader = backup.start_process();
+    reader.fail_all_puts();
+    assert_eq!(create_and_renew_pin(&reader.database).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
 async fn cancellation_of_an_ended_job_in_a_copy_does_not_end_its_backups() {
     let (source, writer) = Cluster::create(1).await;
     let job = writer.database.start_verification(Default::default()).await.unwrap();

@@ -36,7 +36,8 @@ async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
     let store = directory.path().join("store");
     let bytes = std::fs::read(store.join("heads/loading")).unwrap();
     let head = StoredHead::decode("loading", bytes.into(), ETag(String::new())).unwrap().head;
-    let job_id = head.state.control.jobs[0].id.to_text("loading");
+    let job_id =
+        head.state.control.jobs[0].id.to_text(&zograph_commit::BranchName::new("loading").unwrap());
     run_on_store(&store, &["job", "cancel", &job_id]).await.into_json();
     let mut load = create_command(&["load", "-b", "loading", "--write-id", "killed", "File=-"]);
     let outcome = run_command(load.arg("--store").arg(&store), "path,size\nz,1\n").await;

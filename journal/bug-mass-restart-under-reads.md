@@ -27,3 +27,5 @@ and 31 s in four runs, against 2.1 and 4.5 s in two runs of a build without it. 
 differ in other fixes too. Reads were refused for 20 to 30 s. Fewer servers read blocks themselves in three of the runs (9 to 33, against 70 and 100). The
 cause is not isolated. `test_commits_continue_after_restart_of_all_servers_under_reads` remains an expected failure.
 One later run on eight otherwise idle cores passed: the slowest commit took 2.9 s, and reads were refused for about 9 s.
+Two more runs, after [the change for cut-off servers](bug-new-server-cut-off-refuses-reads.md), passed with 1.7 and 2.5 s, and about 10 s of refusals.
+One on a busy machine collapsed: 228 of 4,036 commits succeeded. Its build had [a change for resends](bug-retry-storm-after-failover.md), which this load does not make.

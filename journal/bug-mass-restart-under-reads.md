@@ -29,3 +29,4 @@ cause is not isolated. `test_commits_continue_after_restart_of_all_servers_under
 One later run on eight otherwise idle cores passed: the slowest commit took 2.9 s, and reads were refused for about 9 s.
 Two more runs, after [the change for cut-off servers](bug-new-server-cut-off-refuses-reads.md), passed with 1.7 and 2.5 s, and about 10 s of refusals.
 One on a busy machine collapsed: 228 of 4,036 commits succeeded. Its build had [a change for resends](bug-retry-storm-after-failover.md), which this load does not make.
+On that busy machine, a build without the change collapsed too: 302 of 4,090 succeeded, and all 100 servers read blocks themselves.

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use zograph::{
     Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store, branches::MergeResponse,
 };
-use zograph_commit::{Evaluator, Node, Transaction};
+use zograph_commit::{Counter, Evaluator, Node, Transaction};
 
 use super::{
     identity::diverge,
@@ -418,4 +418,82 @@ async fn keys_of_conflicting_owners_count_against_the_memory_limit() {
     assert_eq!(error.code, zograph::ErrorCode::Conflict, "{error}");
     let error = harness.merge("work", "all", "fail").await.unwrap_err();
     assert_eq!(error.code, zograph::ErrorCode::Throttled);
+}
+
+/// Merges a unit that 16 writers keep changing. The merging process loses its store for 2.5 s after each
+/// reservation. Returns the outcome, and the highest latency of a writer of another unit.
+async fn merge_contended_unit_slowly() -> (Result<MergeResponse>, Duration) {
+    let cluster = Cluster::new(1);
+    let harness = Harness::create_in(cluster.connect().0).await;
+    harness.run_script("main", &create_base("s@a t@b")).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", json!([upsert_symbol("s", "a", 1)])).await;
+    let (store, pause_switch) = cluster.connect();
+    let peer = Database::from_store(store, NodeOptions::default()).await.unwrap();
+    let is_finished = std::cell::Cell::new(false);
+    let write_row = async |id, file, first_size: u64| {
+        let mut max_latency = Duration::ZERO;
+        sleep(Duration::from_millis(10 * first_size)).await;
+        for size in (first_size..).step_by(16).take_while(|_| !is_finished.get()) {
+            let start = tokio::time::Instant::now();
+            harness.commit("main", json!([upsert_symbol(id, file, size)])).await;
+            max_latency = max_latency.max(start.elapsed());
+        }
+        max_latency
+    };
+    let count_reservations =
+        || harness.database.node().get_statistics().get_count(Counter::Reservations);
+    let delay_checks = async {
+        loop {
+            let reservation_count = count_reservations();
+            while count_reservations() == reservation_count {
+                sleep(Duration::from_millis(5)).await;
+            }
+            pause_switch.send_replace(true);
+            sleep(Duration::from_millis(2_500)).await;
+            pause_switch.send_replace(false);
+        }
+    };
+    let merge = async {
+        let request = parse(json!({"source": "work", "on_conflict": "source"}));
+        let outcome = tokio::select! {
+            biased;
+            outcome = peer.merge_branch(request) => outcome,
+            () = delay_checks => unreachable!(),
+        };
+        is_finished.set(true);
+        outcome
+    };
+    let writers = futures::future::join_all((2..18).map(|size| write_row("s", "a", size)));
+    let (outcome, max_latency, _) = tokio::join!(biased; merge, write_row("t", "b", 0), writers);
+    (outcome, max_latency)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the merge starved")]
+async fn merge_with_slow_checks_lands_beside_writers_of_its_unit() {
+    let outcome = merge_contended_unit_slowly().await.0;
+    if let Err(error) = &outcome {
+        assert_ne!(error.code, zograph::ErrorCode::Conflict, "the merge starved: {error}");
+    }
+    outcome.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the merge blocked a writer")]
+async fn contended_merge_blocks_no_writer() {
+    let max_latency = merge_contended_unit_slowly().await.1;
+    assert!(max_latency < Duration::from_secs(1), "the merge blocked a writer for {max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the merge names an unchanged table")]
+async fn adopting_merge_does_not_name_an_unchanged_table() {
+    let symbols = create_symbols("t@a");
+    let harness = diverge(&create_base("s@a"), &symbols, &symbols).await;
+    harness.commit("left", upsert_files("f", 1_100, 1)).await;
+    let request = parse(json!({"branch": "right", "source": "left"}));
+    let tables = harness.database.merge_branch(request).await.unwrap().tables;
+    assert_eq!(tables[0], "File");
+    assert_eq!(tables, ["File"], "the merge names an unchanged table");
 }

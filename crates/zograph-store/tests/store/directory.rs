@@ -156,7 +156,9 @@ async fn only_their_owner_can_read_new_and_existing_secrets() {
     File::create(&old_path).unwrap().set_permissions(fs::Permissions::from_mode(0o644)).unwrap();
     let store = open_store(directory.path()).await;
     assert_eq!(store.swap("access/new", "secret".into(), None).await.check_definite(), Ok(true));
-    for path in [old_path, directory.path().join("access/new")] {
+    let part_key = format!("backup/{:020}-{:016x}-{:012}", 1, 2, 0);
+    assert_eq!(store.swap(&part_key, "secret".into(), None).await.check_definite(), Ok(true));
+    for path in [old_path, directory.path().join("access/new"), directory.path().join(part_key)] {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
     }
 }

@@ -118,15 +118,15 @@ def test_refusal_leaves_the_write_id_free_and_spares_a_replay(
     client, cluster, create_client, method
 ):
     # If the proxy dropped the reply of the refusal, the client would have to fence the write ID.
-    client = create_client(cluster.server_urls[0], branch=client.branch)
+    direct_client = create_client(cluster.server_urls[0], branch=client.branch)
 
-    def write_score(score):
+    def write_score(score, sender=client):
         row = {"path": "a", "score": score}
         content = {"File": [row]} if method == "load" else [mutations.upsert_row("File", row)]
-        return getattr(client, method)(content, write_id="write-score")
+        return getattr(sender, method)(content, write_id="write-score")
 
     client.commit([mutations.add_column("File", "score", Column("float64", nullable=True))])
-    assert_refused(client, lambda: write_score(b"x"), "File", "score", "eA==")
+    assert_refused(client, lambda: write_score(b"x", direct_client), "File", "score", "eA==")
     version = write_score(math.nan).version
     as_text = mutations.add_column("File", "score", Column("string", nullable=True))
     client.commit([mutations.drop_column("File", "score"), as_text])

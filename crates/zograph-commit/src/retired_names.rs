@@ -5,7 +5,7 @@
 //! The intents of the name prove that it has had a head, unless a backup has copied them and was
 //! interrupted before it published the head. A backup therefore declares such names beforehand.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
 use zograph_store::{ObjectInfo, Store, StoreError, encode_object};
@@ -73,8 +73,15 @@ pub(crate) async fn list_lost_owners(store: &Store) -> Result<Vec<OwnerId>> {
     if markers.is_empty() {
         return Ok(Vec::new());
     }
-    let is_marked =
-        |owner: &OwnerId| markers.iter().any(|it| it.key == format_lost_head_key(*owner));
+    let mut keys: BTreeSet<_> = markers.into_iter().map(|marker| marker.key).collect();
+    // A marker stays after its head is put back, and a listing of all intents is expensive.
+    for name in list_names(store, HEAD_PREFIX, None, usize::MAX).await? {
+        keys.remove(&format_lost_head_key(name.owner()));
+    }
+    if keys.is_empty() {
+        return Ok(Vec::new());
+    }
+    let is_marked = |owner: &OwnerId| keys.contains(&format_lost_head_key(*owner));
     Ok(list_retired_names(store).await?.into_keys().filter(is_marked).collect())
 }
 

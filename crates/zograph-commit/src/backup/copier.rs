@@ -17,6 +17,8 @@ use crate::collection::{
     scan_pages,
 };
 use crate::format::{CheckpointRef, StoredHead};
+use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
+use crate::name::list_names;
 use crate::retired_names::list_retired_names;
 use crate::{BranchName, Error, Node, Result};
 
@@ -171,7 +173,17 @@ impl Copier {
 
     /// Copies one intent of each given-up branch, so that its name gets no head in the copy either.
     pub(super) async fn copy_retired_names(self: &Arc<Self>) -> Result<()> {
-        for intent in list_retired_names(self.source.store()).await?.into_values() {
+        let intents = list_retired_names(self.source.store()).await?;
+        if intents.is_empty() {
+            return Ok(());
+        }
+        // An interrupted backup may have declared such a name while it still had a head.
+        let names =
+            list_names(&self.destination, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
+        let names = names.iter().filter(|name| intents.contains_key(&name.owner()));
+        let keys = names.map(|name| format_unpublished_name_key(name.as_str())).collect();
+        self.destination.delete(keys).await?;
+        for intent in intents.into_values() {
             self.start_transfer(Transfer::Intent(intent)).await?;
         }
         Ok(())

@@ -193,15 +193,25 @@ impl CopyStatus {
                 replace_state(store, state, State { phase, ..state.unwrap_or(initial) }).await?;
             }
             // An overtaken backup can declare a name after the detachment.
-            if !has_deleted_declarations && let Err(error) = delete_stale_declarations(store).await
-            {
-                tracing::warn!(%error, "cannot delete the declarations of published names");
+            if !has_deleted_declarations {
+                spawn_declaration_cleanup(store);
             }
             *self.completion.lock() = (Completion::Final, PendingObjects::default());
             Ok(())
         };
         self.detachment.get_or_try_init(detach).await.copied()
     }
+}
+
+/// Runs [`delete_stale_declarations`] in the background, so that a failover waits for no listing.
+fn spawn_declaration_cleanup(store: &Store) {
+    let task_store = store.clone();
+    let cleanup = async move {
+        if let Err(error) = delete_stale_declarations(&task_store).await {
+            tracing::warn!(%error, "cannot delete the declarations of published names");
+        }
+    };
+    store.runtime().spawn(cleanup).detach();
 }
 
 pub(crate) fn hash_content(bytes: &[u8]) -> u128 {

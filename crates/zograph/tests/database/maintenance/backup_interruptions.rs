@@ -251,6 +251,28 @@ async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
     }
 }
 
+/// A known issue: the snapshot has the ID and the state that the backup expects.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a successful backup is damaged")]
+async fn backup_fails_if_its_destination_is_replaced_by_its_own_snapshot() {
+    for request_count in 1.. {
+        let (source, _writer, destination) = create_outdated_backup(1).await;
+        let snapshot = destination.clone_store().await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        delete_all_objects(&destination).await;
+        snapshot.copy_objects_to(&destination).await;
+        connection.resume();
+        if backup.await.is_ok() {
+            let problems = destination.start_process().verify_all().await.problems;
+            assert!(problems.is_empty(), "a successful backup is damaged: {problems:?}");
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn first_backup_and_restore_fail_if_their_destination_is_emptied() {
     for is_restore in [false, true] {

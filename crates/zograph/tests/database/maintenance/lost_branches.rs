@@ -111,6 +111,52 @@ async fn name_that_was_given_up_stays_unused_in_a_copy_promoted_after_a_killed_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn name_that_the_source_gave_up_after_a_killed_backup_stays_unused_in_the_next_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let (copy, restored) = (source.create_empty_store(), source.create_empty_store());
+    try_backup(&source, &copy).await.unwrap();
+    writer.fork("release", "main").await;
+    writer.commit_fragment("release", upsert_files("release", 20, 1)).await;
+    writer.fork("hotfix", "release").await;
+    let (process, connection) = (source.start_process(), copy.start_process());
+    let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+    while copy.list_keys("unpublished-names/release").is_empty() {
+        assert!(connection.pause_during(1, &mut backup).await);
+    }
+    drop(backup);
+    delete_head_and_marker_of_release(&source).await;
+    try_backup(&source, &copy).await.unwrap();
+    try_backup(&copy, &restored).await.unwrap();
+    let rows = writer.dump("hotfix", None).await;
+    for cluster in [restored, copy] {
+        assert_name_stays_unused(&cluster, &rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeover_in_a_promoted_copy_does_not_wait_for_the_listing_of_declarations() {
+    let (source, _) = Cluster::create(1).await;
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    copy.commit_in_new_epoch("main", json!([upsert_file("first", 1)])).await;
+    let process = copy.start_process();
+    process.fail_reads(Some("unpublished-names/"));
+    let commit = process.commit("main", json!([upsert_file("second", 1)]));
+    tokio::time::timeout(Duration::from_secs(3), commit).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn marker_of_a_lost_head_that_was_put_back_causes_no_listing_of_intents() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("release", "main").await;
+    let key = format!("lost-heads/{}", writer.get_branch("release").name().owner());
+    cluster.objects.put(&key, zograph_store::encode_object(&())).await.unwrap();
+    let process = cluster.start_process();
+    process.fail_reads(Some("intents/"));
+    process.database.node().check_lost_heads().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn fork_of_a_given_up_branch_has_diffs_row_histories_and_merges() {
     let (cluster, _) = give_up_release(true).await;
     let process = cluster.start_process();

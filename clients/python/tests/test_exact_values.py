@@ -91,6 +91,7 @@ def test_an_object_column_is_not_converted(client, column_type, values):
         ("string", ["a", np.nan, pd.NA], ["a", None, None]),
         ("int64[]", [np.array([1, 2]), (3,), []], [[1, 2], [3], []]),
         ("int64[]", [np.ma.array([1, 2]), [3]], [[1, 2], [3]]),
+        ("int64[]", [np.ma.array([1, 2], np.uint64)], [[1, 2]]),
         ("float64", [1.5, np.uint64(2)], [1.5, 2]),
         ("timestamp", [BERLIN_TIME, NAIVE_TIME], ["2024-01-01T09:00:00Z", "2024-01-01T10:00:00Z"]),
     ],

@@ -43,7 +43,8 @@ def _list_elements(lists: list[Any]) -> Iterator[Any]:
         if not isinstance(items, np.ndarray) or items.dtype == object:
             yield from items
         else:
-            yield items.max(initial=0) if items.dtype == np.uint64 else np.zeros(1, items.dtype)[0]
+            array = np.asarray(items)
+            yield array.max(initial=0) if array.dtype == np.uint64 else np.zeros(1, array.dtype)[0]
 
 
 def _is_midnight(value: Any) -> bool:

@@ -12,12 +12,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use zograph_store::Task;
-use zograph_table::{FileNamer, Layer, Run, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TreeId};
 
-use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, decode_row};
+use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, decode_row};
 use crate::operations::{
     BACKUP_JOB_KIND, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
-    MaintenanceOperation, Request, RewriteWriter, check_length, validate_write_id,
+    MaintenanceOperation, Request, RewriteWriter, check_length, encode_write_id_key,
+    validate_write_id,
 };
 use crate::state::compute_order;
 use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
@@ -77,6 +78,22 @@ impl Job {
     /// An exact snapshot from after the job was opened. The job protects it and every later one.
     pub fn base(&self) -> &Snapshot {
         &self.base
+    }
+
+    /// Returns the position at which the first job with `write_id` was opened, if that is an earlier
+    /// job whose failure makes a client resend its request.
+    pub async fn find_first_attempt_position(&self, write_id: &str) -> Result<Option<u64>> {
+        let own_key = encode_write_id_key(&self.id().encode_key());
+        let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
+        let mut scanner = self.base.scan(SETTING_TREE, range, ScanOptions::default());
+        let mut positions = Vec::new();
+        while let Some(entry) = scanner.next().await? {
+            if entry.key != own_key && entry.value.as_deref() == Some(write_id.as_bytes()) {
+                // The rows of a system tree are stamped with positions.
+                positions.push(entry.version);
+            }
+        }
+        Ok(positions.into_iter().min())
     }
 
     /// Sets the progress that the next heartbeat publishes. `phase` is cut to 32 bytes.

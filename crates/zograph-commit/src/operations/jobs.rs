@@ -141,7 +141,7 @@ fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
 
 /// The key of a job's write ID, of which the head has only the hash. The row exists while the job
 /// is open, and as long as its status if that [`is_restartable`].
-fn encode_write_id_key(job_key: &[u8]) -> Bytes {
+pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
 }
 

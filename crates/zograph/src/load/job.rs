@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use zograph_commit::{Error, ErrorCode, Job, JobProgress, JobRequest, Result, Transaction};
+use zograph_commit::{
+    Error, ErrorCode, Job, JobProgress, JobRequest, Result, Snapshot, Transaction,
+};
 use zograph_formats::Input;
 use zograph_graph::{Graph, MutationBatch, Schema};
 
@@ -21,11 +23,13 @@ use super::write::{
     LoadIdentity, LoadWrite, decode_response, format_digest, repeat_while_in_progress,
 };
 use super::{LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse};
+use crate::history::describe_commit;
 use crate::write::{WriteJob, WriteOptions};
-use crate::{Database, WriteResponse};
+use crate::{CommitKind, Database, WriteResponse};
 
 /// A load is published once a round of catching up has read fewer changes than this.
 const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
+const LOG_PAGE_LENGTH: usize = 64;
 const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 10;
 /// The most plans of an import that must overwrite files which other commits keep changing.
@@ -121,6 +125,30 @@ async fn prepare_with_progress<T>(
     }
 }
 
+/// Returns the version of the branch at `position`, or that of its last branch operation up to
+/// `snapshot` if that is later.
+async fn find_start_version(snapshot: &Snapshot, position: u64) -> Result<u64> {
+    let mut version = snapshot.version();
+    loop {
+        let entries = snapshot.read_log(Some(version + 1), LOG_PAGE_LENGTH).await?;
+        if entries.is_empty() {
+            return Ok(version);
+        }
+        for entry in entries {
+            if entry.position <= position
+                || entry.version != version
+                || !matches!(
+                    describe_commit("", entry)?.kind,
+                    CommitKind::Commit | CommitKind::Load
+                )
+            {
+                return Ok(version);
+            }
+            version -= 1;
+        }
+    }
+}
+
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
@@ -149,12 +177,8 @@ impl LoadWrite {
                 let (context, mut plan, digest) =
                     prepare_with_progress(&job, &progress, build).await?;
                 plan_count += 1;
-                let checked = job.base();
-                if checked.version() < context.base.version() {
-                    let site = Site::Loader { checked, namer: &context.namer };
-                    let reconciler =
-                        Reconciler::new(&mut plan, &context.base, &context.schema, site);
-                    Box::pin(reconciler.keep_earlier_files(checked.version())).await?;
+                if plan.import.as_ref().is_some_and(|scope| !scope.is_small) {
+                    plan = Box::pin(self.keep_concurrent_files(&job, &context, plan)).await?;
                 }
                 let is_small = plan.import.as_ref().is_some_and(|scope| scope.is_small);
                 progress.start_phase("publishing", None);
@@ -175,6 +199,38 @@ impl LoadWrite {
             Ok(receipt) => receipt,
             Err(error) => job.settle_failure(error).await?,
         })
+    }
+
+    /// Makes the `plan` of a large import keep the files that have changed since the first job with
+    /// its write ID was opened, or since `job` was if the earlier changes cannot be reconciled.
+    async fn keep_concurrent_files(
+        &self,
+        job: &Job,
+        context: &LoadContext,
+        plan: LoadPlan,
+    ) -> Result<LoadPlan> {
+        let plan = &plan;
+        let keep_files = |checked: Snapshot| async move {
+            let mut plan = plan.clone();
+            if checked.version() < context.base.version() {
+                let site = Site::Loader { checked: &checked, namer: &context.namer };
+                let reconciler = Reconciler::new(&mut plan, &context.base, &context.schema, site)
+                    .with_branch(job.branch());
+                Box::pin(reconciler.keep_earlier_files(checked.version())).await?;
+            }
+            Ok(plan)
+        };
+        if let Some(position) = job.find_first_attempt_position(self.options.get_write_id()).await?
+            && let version = find_start_version(job.base(), position).await?
+            && version < job.base().version()
+        {
+            match job.branch().continue_read(Some(version), keep_files).await {
+                // Every later request with this write ID would fail with the same error.
+                Err(Error { code: ErrorCode::Conflict | ErrorCode::VersionExpired, .. }) => {}
+                result => return result,
+            }
+        }
+        keep_files(job.base().clone()).await
     }
 
     async fn build_load(
@@ -232,8 +288,10 @@ impl LoadWrite {
                 let latest = job.branch().get_snapshot(None).await?;
                 let schema = plan.record_removed_columns(&*Schema::read_snapshot(&latest).await?);
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
-                let (change_count, _) =
-                    Reconciler::new(&mut plan, &latest, &schema, site).apply_changes().await?;
+                let (change_count, _) = Reconciler::new(&mut plan, &latest, &schema, site)
+                    .with_branch(job.branch())
+                    .apply_changes()
+                    .await?;
                 plan.remove_kept_edges(&latest, &context.namer).await?;
                 checked = latest;
                 if change_count < CAUGHT_UP_CHANGE_COUNT {

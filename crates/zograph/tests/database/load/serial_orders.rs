@@ -690,6 +690,71 @@ async fn a_large_import_sees_the_commits_between_its_start_and_its_first_plan() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_annotated() {
+    let create_steps = |statement| {
+        vec![
+            create_import_step("a.py", 1, json!({"file_values": {"generation": 6}})),
+            Step::Statement(statement),
+            Step::Statement("MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'last'"),
+        ]
+    };
+    let annotation = "MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'first'";
+    let edit = "MATCH (f:File {path: 'repo/a.py'}) SET f.generation = 7";
+    assert_import_outcomes(vec![
+        ("annotations", create_steps(annotation), Keeps("repo/a.py")),
+        ("an edit", create_steps(edit), CONFLICT),
+    ])
+    .await;
+}
+
+/// Runs `steps` beside a large import, abandons its job, and sends it again as `write_id`.
+async fn resend_import_after(harness: &Harness, steps: &[Step], write_id: &str) -> LoadResponse {
+    let create_load = |write_id: &str| LoadRequest {
+        branch: BRANCH.into(),
+        write_id: Some(write_id.into()),
+        ..create_large_import()
+    };
+    let first_attempt = start_load(&harness.database, create_load("import")).await;
+    run_steps(harness, steps).await;
+    drop(first_attempt);
+    harness.database.node().get_branch(BRANCH).unwrap().checkpoint().await.unwrap();
+    harness.database.load(create_load(write_id)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_import_keeps_the_files_that_changed_during_its_first_job() {
+    let options = json!({"file_values": {"generation": 6}});
+    // The last commit before the first job is not concurrent, so `b.py` is pruned.
+    let mut setup = list_code_setup();
+    setup.push(create_import_step("b.py", 6, options.clone()));
+    let deletion = Step::Statement("MATCH (f:File {path: 'repo/a.py'}) DELETE f");
+    for steps in [[create_import_step("a.py", 6, options)], [deletion]] {
+        let (harness, serial) = (create_harness(&setup).await, create_harness(&setup).await);
+        let response = resend_import_after(&harness, &steps, "import").await;
+        assert_eq!(response.kept.kept_files, ["repo/a.py"]);
+        run_steps(&serial, &[create_load_step(create_large_import)]).await;
+        run_steps(&serial, &steps).await;
+        assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await);
+
+        let response = resend_import_after(&create_harness(&setup).await, &steps, "other").await;
+        assert!(response.kept.kept_files.is_empty());
+    }
+}
+
+/// A known issue: see `journal/bug-resent-import-overwrites-files.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the newer file was overwritten")]
+async fn a_resent_import_keeps_a_file_beside_a_conflicting_edit() {
+    let steps = [
+        create_import_step("a.py", 6, json!({"file_values": {"generation": 6}})),
+        Step::Statement("MATCH (f:File {path: 'repo/b.py'}) SET f.generation = 2"),
+    ];
+    let harness = create_harness(&list_code_setup()).await;
+    let response = resend_import_after(&harness, &steps, "import").await;
+    assert_eq!(response.kept.kept_files, ["repo/a.py"], "the newer file was overwritten");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_import_follows_a_deletion_in_a_file_that_it_has_kept() {
     let mut setup = list_code_setup();
     setup.extend(

@@ -5,6 +5,7 @@ import base64
 import gzip
 import re
 import shutil
+import uuid
 from pathlib import Path
 
 import pytest
@@ -209,6 +210,57 @@ async def test_large_scip_document_is_imported(cluster, memory_mib, occurrence_c
     query = "MATCH ()-[edge:References]->() RETURN count(edge)"
     result = await server.require_success("POST", "/v1/query", query=query)
     assert result["rows"] == [[occurrence_count - 1]]
+
+
+async def import_scip_index(server, index):
+    """Imports `index` with pruning, and checks the outcome and the peak memory of `server`."""
+    inputs = [{"name": "a.scip", "content": base64.b64encode(gzip.compress(index, 1)).decode()}]
+    fields = {"scip": {"repository": "a", "prune": True}, "inputs": inputs}
+    [response] = await run_job(server, "/v1/loads", write_id=uuid.uuid4().hex, **fields)
+    assert response.outcome == "ok", response.body
+    assert response.body.get("state", "succeeded") == "succeeded", response.body
+    assert read_peak_mib(server) <= MEMORY_MIB
+
+
+async def count_edges(server, table):
+    query = f"MATCH ()-[edge:{table}]->() RETURN count(edge)"
+    return (await server.require_success("POST", "/v1/query", query=query))["rows"][0][0]
+
+
+def encode_call_index(caller_count, callee_count):
+    """Returns one file whose callers, with symbols of 4,000 bytes, each call every callee."""
+    occurrences = []
+    for caller in range(caller_count):
+        line = encode_varint(caller)
+        symbol = encode_field(2, b"s p p 1 " + b"x" * 4000 + b"%d()." % caller)
+        definition_role, body = b"\x18\x01", line + b"\x00" + encode_varint(callee_count + 5)
+        occurrences.append(
+            encode_field(1, line + b"\x00\x01") + symbol + definition_role + encode_field(7, body)
+        )
+        for callee in range(callee_count):
+            span = line + encode_varint(callee + 1) + encode_varint(callee + 2)
+            occurrences.append(encode_field(1, span) + encode_field(2, b"s p p 1 f%d()." % callee))
+    document = encode_field(1, b"calls.py") + b"".join(encode_field(2, it) for it in occurrences)
+    # The 64 empty files make the import a job.
+    return encode_scip_index(64, 0) + encode_field(2, document)
+
+
+async def test_scip_file_with_large_stored_edges_is_replaced(cluster):
+    """The keys of the stored edges exceed the 256 MiB that one scan of a transaction returns."""
+    await cluster.start_emulator()
+    server = await start_limited_server(cluster)
+    for callee_count in (700, 701, 1):
+        await import_scip_index(server, encode_call_index(100, callee_count))
+        assert await count_edges(server, "Calls") == 100 * callee_count
+
+
+@pytest.mark.parametrize("kept_file_count", [1, 64], ids=["prune", "shrink"])
+async def test_deleting_edges_of_large_scip_files_stays_within_limit(cluster, kept_file_count):
+    await cluster.start_emulator()
+    server = await start_limited_server(cluster)
+    await import_scip_index(server, encode_scip_index(64, 40_000))
+    await import_scip_index(server, encode_scip_index(kept_file_count, 1))
+    assert await count_edges(server, "References") == kept_file_count
 
 
 def start_server_without_arenas(cluster):

@@ -175,12 +175,16 @@ impl Input {
         self,
         temporary_directory: &Path,
         memory: &Arc<DecodeMemory>,
+        idle_buffer_bytes: usize,
     ) -> io::Result<(File, InputDigest)> {
         let hasher = SharedHasher::default();
         let HashedSource::Bytes(bytes) = self.source.attach_hasher(&hasher)? else {
             return Err(io::Error::other("the source must be a file or a byte stream"));
         };
-        let (_, bytes) = bytes.decompress(LargeWindowPolicy::Reserve(memory.clone()))?;
+        let (_, bytes) = bytes.decompress(LargeWindowPolicy::ReserveWindowOnly {
+            memory: memory.clone(),
+            idle_buffer_bytes,
+        })?;
         Ok((bytes.into_file(temporary_directory)?, hasher.get_digest()))
     }
 

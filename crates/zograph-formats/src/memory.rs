@@ -142,6 +142,17 @@ impl DecodeMemory {
         }
     }
 
+    /// Like [`Self::reserve_input`], but charges only the part of `byte_count` that exceeds
+    /// `idle_buffer_bytes`. No thread may use this pool or those buffers while the input is open.
+    pub(crate) fn reserve_input_without_threads(
+        &self,
+        byte_count: usize,
+        idle_buffer_bytes: usize,
+    ) -> Option<InputReservation> {
+        let charged_bytes = byte_count.saturating_sub(idle_buffer_bytes).min(self.limit_bytes);
+        Self::new(charged_bytes, &self.budget).reserve_input(charged_bytes)
+    }
+
     /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.
     pub(crate) fn reserve(self: &Arc<Self>, byte_count: usize) -> Reservation {
         let byte_count = byte_count.min(self.limit_bytes);

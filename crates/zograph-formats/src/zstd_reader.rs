@@ -30,6 +30,11 @@ fn measure_window(header: &[u8]) -> u64 {
 /// How a frame with a window above [`MAX_SMALL_INPUT_BYTES`] is handled.
 pub(crate) enum LargeWindowPolicy {
     Reserve(Arc<DecodeMemory>),
+    /// For an input that is decompressed completely before any thread decodes it.
+    ReserveWindowOnly {
+        memory: Arc<DecodeMemory>,
+        idle_buffer_bytes: usize,
+    },
     Reject,
     /// For a command that reads one input and has no memory budget.
     Allow,
@@ -76,6 +81,10 @@ impl ZstdReader {
         match &self.policy {
             LargeWindowPolicy::Reserve(memory) => {
                 self.reservation = memory.reserve_input(window_bytes as _)
+            }
+            LargeWindowPolicy::ReserveWindowOnly { memory, idle_buffer_bytes } => {
+                self.reservation =
+                    memory.reserve_input_without_threads(window_bytes as _, *idle_buffer_bytes)
             }
             LargeWindowPolicy::Reject if window_bytes > MAX_SMALL_INPUT_BYTES as u64 => {
                 return Err(io::Error::other(format!(

@@ -318,7 +318,8 @@ impl Transaction {
         self.scan_within(tree, range, limit, MAX_PAGE_BYTES, preceding_bytes).await
     }
 
-    async fn scan_within(
+    /// Returns the first `limit` rows of `range`, or fewer once they reach `max_bytes`.
+    pub async fn scan_within(
         &self,
         tree: TreeId,
         mut range: KeyRange,

@@ -402,13 +402,57 @@ impl Read for UsageProbe {
     }
 }
 
-#[test]
-fn large_window_of_scip_index_is_reserved() {
+/// Returns a SCIP index with a zstd window of 128 MiB.
+fn encode_large_window_index() -> Vec<u8> {
     let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
     encoder.window_log(27).unwrap();
     // An index with only a project root.
     std::io::Write::write_all(&mut encoder, b"\x0a\x11\x1a\x0ffile:///project").unwrap();
-    let (index, budget) = (encoder.finish().unwrap(), MemoryBudget::new(1 << 30));
+    encoder.finish().unwrap()
+}
+
+/// Opens that index with 72 MiB of idle buffers while `free_bytes` are unreserved.
+/// Returns `None` if it waits for `timeout`.
+fn open_large_window_index(
+    free_bytes: usize,
+    timeout: Duration,
+) -> Option<zograph_commit::Result<()>> {
+    let budget = MemoryBudget::new(640 * MIB);
+    let memory = DecodeMemory::new(384 * MIB, &budget);
+    let request_bytes = budget.compute_available_bytes(MemoryClass::Request) - free_bytes;
+    let reservation = budget.try_reserve(MemoryClass::Request, request_bytes).unwrap();
+    let (sender, receiver) = mpsc::channel();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let reader = std::io::Cursor::new(encode_large_window_index());
+            let input = Input::new("index.scip.zst", Source::Reader(Box::new(reader)));
+            let result = ScipIndex::open(input, None, &std::env::temp_dir(), &memory, 72 * MIB);
+            sender.send(result.map(drop)).unwrap();
+        });
+        let result = receiver.recv_timeout(timeout).ok();
+        drop(reservation);
+        result
+    })
+}
+
+#[test]
+fn scip_index_is_charged_only_its_window() {
+    let result = open_large_window_index(60 * MIB, Duration::from_secs(60));
+    result.expect("the index waited although 60 MiB were free").unwrap();
+}
+
+/// A known issue: see `journal/bug-scip-window-stalls.md`.
+#[test]
+#[should_panic(expected = "waited for the memory of other requests")]
+fn scip_index_is_throttled_if_its_window_does_not_fit() {
+    let result = open_large_window_index(40 * MIB, Duration::from_secs(2));
+    let error = result.expect("the index waited for the memory of other requests").unwrap_err();
+    assert_eq!(error.code, ErrorCode::Throttled);
+}
+
+#[test]
+fn large_window_of_scip_index_is_reserved() {
+    let (index, budget) = (encode_large_window_index(), MemoryBudget::new(1 << 30));
     let (sender, receiver) = mpsc::channel();
     let create_input = || {
         let reader =
@@ -416,7 +460,7 @@ fn large_window_of_scip_index_is_reserved() {
         Input::new("index.scip.zst", Source::Reader(Box::new(reader)))
     };
     let memory = DecodeMemory::new(768 * MIB, &budget);
-    ScipIndex::open(create_input(), None, &std::env::temp_dir(), &memory).unwrap();
+    ScipIndex::open(create_input(), None, &std::env::temp_dir(), &memory, 0).unwrap();
     assert!(receiver.try_iter().max() >= Some(128 * MIB));
     assert_eq!(budget.get_used_bytes(MemoryClass::Job), 0);
     // An import without a job has no reservation for a window.

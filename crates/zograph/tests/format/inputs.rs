@@ -148,7 +148,7 @@ fn a_malformed_scip_index_causes_no_panic() {
         Index { metadata: metadata.into(), documents: vec![document; 2], ..Default::default() };
     let memory = DecodeMemory::new(1 << 30, &zograph::MemoryBudget::new(1 << 30));
     let read_index = |bytes| {
-        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir(), &memory)?;
+        let index = ScipIndex::open(create_input(bytes), None, &std::env::temp_dir(), &memory, 0)?;
         index.documents.iter().try_for_each(|location| index.read_file_graph(location).map(drop))
     };
     let file = index.write_to_bytes().unwrap();

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 use zograph_commit::{Result, Transaction};
 use zograph_formats::scip::{FileGraph, ScipTable};
-use zograph_graph::{Precondition, TableSchema, run_concurrently};
-use zograph_table::{Entry, ScanOptions};
+use zograph_graph::{Direction, Precondition, SortOrder, TableSchema, run_concurrently};
+use zograph_table::{Entry, KeyRange, ScanOptions};
 
 use super::{ScipImport, encode_changed_file, is_prunable};
 use crate::load::build::build_plan;
@@ -25,15 +26,26 @@ use crate::load::sort::Record;
 use crate::load::{DuplicatePolicy, LoadOptions};
 
 const MAX_GROUP_FILE_COUNT: usize = 64;
+/// The memory of an entry of an [`EdgeMap`], without its key and value.
+const EDGE_OVERHEAD_BYTES: usize = 128;
+
+/// Encoded edges by table and primary key.
+type EdgeMap = BTreeMap<(ScipTable, Bytes), Bytes>;
+/// The values of edges by [`hash_edge_key`]. The keys of a file can be far larger than its document.
+type HashedEdgeMap = BTreeMap<u128, Box<[u8]>>;
 
 /// The rows of one file before and after the import.
 struct FileChange {
     origin: u64,
     key: Bytes,
     old_file: Option<Bytes>,
-    /// Encoded edges by table and primary key.
-    old_edges: BTreeMap<(ScipTable, Bytes), Bytes>,
-    new_rows: Option<FileGraph>,
+    old_edges: EdgeMap,
+    /// The stored edges that are not in `old_edges`, as ranges of each table's owner order.
+    unread_ranges: Vec<(ScipTable, KeyRange)>,
+    /// The position of the document, and its rows.
+    new_rows: Option<(usize, FileGraph)>,
+    /// If set, all other edges of `new_rows` are stored and have been compared.
+    added_edges: Option<HashedEdgeMap>,
 }
 
 struct ImportJob {
@@ -73,8 +85,10 @@ pub(in crate::load) async fn build_import_plan(
     groups.buffered(context.budget.thread_count).boxed().try_collect::<()>().await?;
     let files = job.get_table(ScipTable::File);
     let removed_keys = if options.prune { job.list_removed_files().await? } else { Vec::new() };
+    let page_bytes =
+        context.budget.thread_count * context.budget.chunk_bytes / MAX_GROUP_FILE_COUNT;
     for keys in removed_keys.chunks(MAX_GROUP_FILE_COUNT) {
-        let reads = (0..keys.len()).map(|index| job.read_file(keys[index].clone(), 0));
+        let reads = (0..keys.len()).map(|index| job.read_file(keys[index].clone(), 0, page_bytes));
         job.sort_changes(run_concurrently(reads).await?).await?;
     }
 
@@ -158,7 +172,7 @@ impl ImportJob {
         let memory = self.context.decode_memory.clone();
         let read_graphs = move || {
             let reservation = import.index.reserve_documents(range.clone(), &memory);
-            let graphs = range.map(|position| import.read_file_graph(position));
+            let graphs = range.map(|position| Ok((position, import.read_file_graph(position)?)));
             graphs.collect::<Result<Vec<_>>>().map(|graphs| (graphs, reservation))
         };
         let (graphs, _reservation) = self.context.run_on_thread(read_graphs).await?;
@@ -166,29 +180,129 @@ impl ImportJob {
         let read_file = |position: usize| async move {
             let document = &job.import.index.documents[position];
             job.context.progress.add_completed(document.get_byte_count());
-            job.read_file(job.encode_file_key(position)?, encode_document_origin(position)).await
+            let chunk_bytes = job.context.budget.chunk_bytes;
+            // One page holds the stored edges of a small file that has not shrunk.
+            let page_bytes = document.estimate_memory_bytes().min(chunk_bytes) / 2
+                + chunk_bytes / MAX_GROUP_FILE_COUNT;
+            let key = job.encode_file_key(position)?;
+            job.read_file(key, encode_document_origin(position), page_bytes).await
         };
         let mut changes = run_concurrently(positions.map(read_file)).await?;
         changes.iter_mut().zip(graphs).for_each(|(change, graph)| change.new_rows = Some(graph));
         self.sort_changes(changes).await
     }
 
-    /// Reads the row of a file and the edges that it owns, and returns their deletion.
-    async fn read_file(&self, key: Bytes, origin: u64) -> Result<FileChange> {
+    /// Reads the row of a file and one page of each table of its edges, and returns their deletion.
+    async fn read_file(&self, key: Bytes, origin: u64, page_bytes: usize) -> Result<FileChange> {
         let files = self.get_table(ScipTable::File);
         let old_file = self.base.get(files.get_primary_tree(), &key).await?;
         let file_key = &key;
         let read_edges = |index: usize| async move {
-            let table = self.get_table(ScipTable::ALL[index]);
-            let Some(order) = table.find_owner_order() else { return Ok(Vec::new()) };
-            table.list_rows(&self.base, order, order.get_range(file_key), usize::MAX).await
+            let table = ScipTable::ALL[index];
+            match self.get_table(table).find_owner_order() {
+                Some(order) => {
+                    self.read_edge_page(table, order.get_range(file_key), page_bytes).await
+                }
+                None => Ok(Default::default()),
+            }
         };
-        let mut old_edges = BTreeMap::new();
-        let tables = run_concurrently((0..ScipTable::ALL.len()).map(read_edges)).await?;
-        for (table, rows) in ScipTable::ALL.into_iter().zip(tables) {
-            old_edges.extend(rows.into_iter().map(|(key, value)| ((table, key), value)));
+        let (mut old_edges, mut unread_ranges) = (EdgeMap::new(), Vec::new());
+        let pages = run_concurrently((0..ScipTable::ALL.len()).map(read_edges)).await?;
+        for (table, (mut edges, remainder)) in ScipTable::ALL.into_iter().zip(pages) {
+            old_edges.append(&mut edges);
+            unread_ranges.extend(remainder.map(|range| (table, range)));
         }
-        Ok(FileChange { origin, key, old_file, old_edges, new_rows: None })
+        Ok(FileChange {
+            origin,
+            key,
+            old_file,
+            old_edges,
+            unread_ranges,
+            new_rows: None,
+            added_edges: None,
+        })
+    }
+
+    /// Returns about `page_bytes` of the edges in `range` of the owner order, and the remaining range.
+    async fn read_edge_page(
+        &self,
+        name: ScipTable,
+        range: KeyRange,
+        page_bytes: usize,
+    ) -> Result<(EdgeMap, Option<KeyRange>)> {
+        let table = self.get_table(name);
+        let Some(order) = table.find_owner_order() else { return Ok(Default::default()) };
+        let (tree, limit) = (order.get_tree(table), page_bytes / EDGE_OVERHEAD_BYTES + 1);
+        let page = self.base.scan_within(tree, range.clone(), limit, page_bytes, 0).await?;
+        let last_row = page.rows.last().filter(|_| page.is_full || page.rows.len() == limit);
+        let remainder = last_row.map(|(key, _)| range.clone().after(key));
+        let mut rows = page.rows;
+        if !rows.is_empty() && !matches!(order, SortOrder::Key(Direction::Outgoing)) {
+            rows = table.list_rows(&self.base, order, range, rows.len()).await?;
+        }
+        Ok((rows.into_iter().map(|(key, value)| ((name, key), value)).collect(), remainder))
+    }
+
+    /// Compares the stored edges of `change` one page at a time. Returns the change that remains:
+    /// the row of the file, and the added edges.
+    async fn compare_edge_pages(self: &Arc<Self>, mut change: FileChange) -> Result<FileChange> {
+        change = self.run_file_step(change, Self::hash_new_edges).await?;
+        change = self.run_file_step(change, Self::compare_old_edges).await?;
+        while let Some((table, range)) = change.unread_ranges.pop() {
+            let (edges, remainder) =
+                self.read_edge_page(table, range, self.context.budget.chunk_bytes).await?;
+            change.old_edges = edges;
+            change.unread_ranges.extend(remainder.map(|range| (table, range)));
+            change = self.run_file_step(change, Self::compare_old_edges).await?;
+        }
+        // `hash_new_edges` has consumed the edges.
+        if change.added_edges.as_ref().is_some_and(|edges| !edges.is_empty())
+            && let Some(position) = change.new_rows.take().map(|(position, _)| position)
+        {
+            let import = self.import.clone();
+            let read_graph = move || import.read_file_graph(position);
+            change.new_rows = Some((position, self.context.run_on_thread(read_graph).await?));
+        }
+        Ok(change)
+    }
+
+    /// Runs `step` on a thread of the load, and adds the file's location to its error.
+    async fn run_file_step(
+        self: &Arc<Self>,
+        mut change: FileChange,
+        step: fn(&Self, &mut FileChange) -> Result<()>,
+    ) -> Result<FileChange> {
+        let job = self.clone();
+        let run_step = move || match step(&job, &mut change) {
+            Ok(()) => Ok(change),
+            Err(error) => Err(job.context.locate_error(change.origin, error)),
+        };
+        self.context.run_on_thread(run_step).await
+    }
+
+    /// Moves the edges of `new_rows` to `added_edges`.
+    fn hash_new_edges(&self, change: &mut FileChange) -> Result<()> {
+        let added_edges = change.added_edges.get_or_insert_default();
+        for (table, edge) in change.new_rows.iter_mut().flat_map(|(_, graph)| &mut graph.edges) {
+            let [key, value] = self.encode_row(table, edge)?;
+            added_edges.insert(hash_edge_key(table, &key), value[..].into());
+        }
+        Ok(())
+    }
+
+    /// Removes `old_edges` from `added_edges`, and sorts their deletions and updates.
+    fn compare_old_edges(&self, change: &mut FileChange) -> Result<()> {
+        let mut sorters: Vec<_> = self.inputs.values().map(|it| RowSorter::new(it)).collect();
+        let added_edges = change.added_edges.get_or_insert_default();
+        for ((table, key), old_value) in std::mem::take(&mut change.old_edges) {
+            let value = added_edges.remove(&hash_edge_key(table, &key));
+            let is_equal = |value| self.get_table(table).are_values_equal(&key, &old_value, value);
+            if !value.as_deref().map_or(Ok(false), is_equal)? {
+                let record = Record { key: &key, value: value.as_deref(), origin: change.origin };
+                sorters[table as usize].push_record(record)?;
+            }
+        }
+        sorters.iter_mut().try_for_each(RowSorter::flush_rows)
     }
 
     /// Lists the keys of the repository's files that the index does not have.
@@ -212,6 +326,11 @@ impl ImportJob {
     }
 
     async fn sort_changes(self: &Arc<Self>, changes: Vec<FileChange>) -> Result<()> {
+        let (mut changes, partial_changes): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|change| change.unread_ranges.is_empty());
+        for change in partial_changes {
+            changes.push(self.compare_edge_pages(change).await?);
+        }
         let job = self.clone();
         let sort_changes = move || {
             let mut sorters: Vec<_> = job.inputs.values().map(|it| RowSorter::new(it)).collect();
@@ -233,13 +352,13 @@ impl ImportJob {
 
     /// `sorters` are in the order of [`ScipTable::ALL`].
     fn push_change(&self, change: FileChange, sorters: &mut [RowSorter]) -> Result<()> {
-        let FileChange { origin, key, old_file, mut old_edges, new_rows } = change;
+        let FileChange { origin, key, old_file, mut old_edges, new_rows, added_edges, .. } = change;
         let mut push_row = |table: ScipTable, key: &[u8], value: Option<&[u8]>| {
             sorters[table as usize].push_record(Record { key, value, origin })
         };
         match new_rows {
             None => push_row(ScipTable::File, &key, None)?,
-            Some(FileGraph { file, symbols, edges }) => {
+            Some((_, FileGraph { file, symbols, edges })) => {
                 let files = self.get_table(ScipTable::File);
                 if let Some(value) = encode_changed_file(files, &key, file, old_file.as_deref())? {
                     push_row(ScipTable::File, &key, Some(&value))?;
@@ -247,6 +366,11 @@ impl ImportJob {
                 let mut has_new_edges = false;
                 for (table, edge) in edges {
                     let [key, value] = self.encode_row(table, edge)?;
+                    if let Some(added_edges) = &added_edges
+                        && !added_edges.contains_key(&hash_edge_key(table, &key))
+                    {
+                        continue;
+                    }
                     let old_value = old_edges.remove(&(table, key.clone()));
                     has_new_edges |= old_value.is_none();
                     let is_equal =
@@ -264,6 +388,10 @@ impl ImportJob {
         }
         old_edges.into_keys().try_for_each(|(table, key)| push_row(table, &key, None))
     }
+}
+
+fn hash_edge_key(table: ScipTable, key: &[u8]) -> u128 {
+    xxh3_128_with_seed(key, table as u64)
 }
 
 fn encode_document_origin(position: usize) -> u64 {

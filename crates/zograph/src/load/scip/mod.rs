@@ -55,7 +55,9 @@ impl ScipImport {
             (options.repository.clone(), resources.temporary_directory.clone());
         let memory =
             DecodeMemory::new(resources.decode_memory_bytes, database.node().tables().memory());
-        let open_index = move || ScipIndex::open(input, repository, &directory, &memory);
+        let buffer_bytes = resources.memory_bytes;
+        let open_index =
+            move || ScipIndex::open(input, repository, &directory, &memory, buffer_bytes);
         let index = database.store().runtime().run_blocking(open_index).await?;
         Ok(Arc::new(Self { index, options }))
     }

@@ -244,3 +244,28 @@ async fn every_description_of_an_overloaded_symbol_is_imported() {
     assert!(rows[0].ends_with(",f(int)\n\nShared\n\nText"), "{rows:?}");
     assert_eq!(list_rows(&database, "Implements").await.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_reads_stored_edges_in_pages_writes_the_same_rows_as_a_commit() {
+    let commit_database = Cluster::new(1).open_database().await;
+    let job_database = Cluster::new(2).open_database().await;
+    import_documents(&job_database, enlarge_index(Vec::new()), false).await.unwrap();
+    // Repeats, shifts, updates and shrinks the edges. A page of `limit_resources` has about 15 rows.
+    for (callees, line) in [(0..90, 1), (0..90, 1), (30..120, 1), (30..120, 2), (50..51, 2)] {
+        let references = callees.map(|callee| create_reference(&format!("g{callee}()."), line));
+        let occurrences = references.chain([create_definition("f().", 0, 9)]).collect();
+        let documents = vec![create_document("a.py", occurrences)];
+
+        let expected = import_documents(&commit_database, documents.clone(), false).await.unwrap();
+        let actual =
+            import_documents(&job_database, enlarge_index(documents), false).await.unwrap();
+
+        assert_eq!(list_changes(&actual), list_changes(&expected));
+        for table in ["Symbol", "Defines", "References", "Calls"] {
+            assert_eq!(
+                list_rows(&job_database, table).await,
+                list_rows(&commit_database, table).await
+            );
+        }
+    }
+}

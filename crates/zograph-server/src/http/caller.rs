@@ -33,6 +33,8 @@ struct Context {
     may_have_effect: AtomicBool,
     has_large_body: AtomicBool,
     write: OnceLock<WriteIdentity>,
+    /// The write ID of a token change, which has no branch.
+    token_write_id: OnceLock<Option<String>>,
     /// The first branch that the handler has named.
     branch: OnceLock<String>,
     query: OnceLock<String>,
@@ -54,6 +56,7 @@ impl Caller {
             may_have_effect,
             has_large_body,
             write,
+            token_write_id: OnceLock::new(),
             branch,
             query,
         }))
@@ -144,6 +147,20 @@ impl Caller {
         self.0.write.get()
     }
 
+    pub(crate) fn record_token_write_id(&self, write_id: Option<String>) {
+        self.0.token_write_id.get_or_init(|| write_id);
+    }
+
+    /// Adds the recorded write ID of a token change to an `error` that is `OutcomeUnknown`.
+    pub(crate) fn add_token_write_id(&self, error: Error) -> Error {
+        match self.0.token_write_id.get() {
+            Some(Some(write_id)) if error.code == ErrorCode::OutcomeUnknown => {
+                error.with_details(serde_json::json!({ "write_id": write_id }))
+            }
+            _ => error,
+        }
+    }
+
     /// Returns the branch that the request writes, or else the first that it names.
     pub(crate) fn get_branch(&self) -> Option<&str> {
         self.get_write().map(|write| &write.branch).or(self.0.branch.get()).map(String::as_str)
@@ -177,7 +194,8 @@ impl Caller {
                     .with_details(serde_json::json!({"branch": branch, "write_id": write_id}))
             }
             None if self.may_have_effect() => {
-                Error::new(ErrorCode::OutcomeUnknown, format!("{cause}; it may have taken effect"))
+                let message = format!("{cause}; it may have taken effect");
+                self.add_token_write_id(Error::new(ErrorCode::OutcomeUnknown, message))
             }
             None => Error::new(ErrorCode::Unavailable, cause),
         }

@@ -15,8 +15,10 @@ async fn create_token(
     Json(request): Json<CreateTokenRequest>,
 ) -> JsonResult<CreatedToken> {
     let database = caller.authorize_all_branches(Right::Admin)?;
+    caller.record_token_write_id(request.write_id.clone());
     database.node().check_database().await?;
-    let token = access::create_token(database.node(), caller.get_principal(), request).await?;
+    let result = access::create_token(database.node(), caller.get_principal(), request).await;
+    let token = result.map_err(|error| caller.add_token_write_id(error))?;
     caller.get_state().authenticator.record_new_token();
     Ok(Json(token))
 }
@@ -37,6 +39,8 @@ async fn revoke_token(
     Query(request): Query<RevokeTokenRequest>,
 ) -> JsonResult<Token> {
     let database = caller.authorize_all_branches(Right::Admin)?;
+    caller.record_token_write_id(request.write_id.clone());
     database.node().check_database().await?;
-    Ok(Json(access::revoke_token(database.node(), caller.get_principal(), request).await?))
+    let result = access::revoke_token(database.node(), caller.get_principal(), request).await;
+    Ok(Json(result.map_err(|error| caller.add_token_write_id(error))?))
 }

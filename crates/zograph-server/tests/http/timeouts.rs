@@ -67,3 +67,17 @@ async fn write_that_times_out_at_any_step_is_undecided_and_commits_once() {
     assert!(late_commit_count > 0 && success_count > 0);
     assert_eq!(send("/v1/tables", Value::Null).await["version"], 41);
 }
+
+#[tokio::test(start_paused = true)]
+async fn unknown_outcome_of_a_token_change_has_its_write_id() {
+    let store = Store::new(DelayedBackend::create(false), Runtime::seeded(1));
+    let service = Service::open(store, ServiceOptions::default()).await.unwrap();
+    for (request, body) in [
+        (Request::delete("/v1/tokens?name=agent&write_id=w"), ""),
+        (Request::post("/v1/tokens"), r#"{"name": "agent", "write_id": "w"}"#),
+    ] {
+        let request = request.header(TIMEOUT_HEADER, "1").body(Body::from(body)).unwrap();
+        let reply = send_to_service(&service, request).await;
+        assert_eq!((reply.status, &reply.body["error"]["details"]["write_id"]), (504, &json!("w")));
+    }
+}

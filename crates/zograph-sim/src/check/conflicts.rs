@@ -165,9 +165,20 @@ impl Checker<'_> {
             .flat_map(|state| &state.schema.columns);
         let is_added =
             |id| new.schema.columns.contains_key(id) && !old.schema.columns.contains_key(id);
+        // A load records a column as dropped if a restore has removed it since that load began.
+        let list_versions_during_load = |version| {
+            let call_index = self.timelines.find_commit(self.branch, version)?.call_index;
+            matches!(self.get_committed_change(call_index)?, Change::Load { .. })
+                .then(|| self.calls[call_index].start.version..version)
+        };
+        let loaded_columns = (1..version)
+            .filter_map(list_versions_during_load)
+            .flatten()
+            .filter_map(|version| self.get_table(version, table))
+            .flat_map(|state| &state.schema.columns);
         !old.schema.indexes.keys().eq(new.schema.indexes.keys())
             || new.schema.columns.keys().any(|id| old.schema.dropped_columns.contains(id))
-            || earlier_columns.clone().any(|(id, _)| is_added(id))
+            || earlier_columns.clone().chain(loaded_columns).any(|(id, _)| is_added(id))
             || earlier_columns
                 .any(|(id, name)| new.schema.get_column(name).is_ok_and(|it| it != *id))
     }

@@ -10,7 +10,9 @@ const SEED_COUNT: u64 = 300;
 /// Every rare path must run within this many seeds.
 const COVERAGE_SEED_COUNT: u64 = 200;
 
-const REGRESSION_SEEDS: [u64; 1] = [
+const REGRESSION_SEEDS: [u64; 2] = [
+    // A restore brings back a column that an earlier load has recorded as dropped.
+    86_603,
     // A merge dropped a column although a concurrent insert had changed its value from the base's.
     2_003_621,
 ];

@@ -91,7 +91,7 @@ pub(super) struct LoadPlan {
     /// Becomes `LoadResult::upload_digest`.
     pub(super) upload_digest: Option<String>,
     pub(super) tables: BTreeMap<TableId, TablePlan>,
-    /// The columns of `tables` that a restore has removed. `patch_runs` may lack their values.
+    /// The columns of `tables` that a commit has removed. `patch_runs` may lack their values.
     pub(super) removed_columns: BTreeSet<(TableId, ColumnId)>,
     /// The rows of the inputs, and the index entries.
     pub(super) loaded_runs: BTreeMap<TreeId, Run>,
@@ -158,12 +158,15 @@ impl LoadPlan {
                 let is_same_column = |other: &ColumnSchema| {
                     other.identities.iter().any(|it| column.identities.contains(it))
                 };
-                if current.find_column_by_id(column.id).is_none()
-                    && !current.columns.iter().any(is_same_column)
+                if current.find_column_by_id(column.id).is_some() {
+                    continue;
+                }
+                // A later restore can erase the schema's own record of a drop.
+                self.removed_columns.insert((current.id, column.id));
+                if !current.columns.iter().any(is_same_column)
                     && let Err(index) = current.dropped_column_ids.binary_search(&column.id)
                 {
                     Arc::make_mut(current).dropped_column_ids.insert(index, column.id);
-                    self.removed_columns.insert((current.id, column.id));
                 }
             }
         }

@@ -348,6 +348,7 @@ fn plan_replacement(
     // The rule of an edge may answer that edge's own conflict, which does not name the owner.
     let is_rule_consumed = row.state.has_conflict
         && !reference.is_ownership()
+        && (is_restored || own_scope != RuleScope::Row)
         && owner.is_some_and(|owner| owner.id != end.row.id);
     let is_named = (is_direct && !is_rule_consumed) || (!is_opposed && own_scope == RuleScope::Row);
     let is_lossless = is_restored && owner.is_none();

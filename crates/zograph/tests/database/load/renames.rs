@@ -99,3 +99,47 @@ async fn load_loses_no_value_of_a_column_that_restores_remove_and_bring_back() {
     }
     assert!(conflict_count > 0, "no load caught up between the restores");
 }
+
+#[tokio::test(start_paused = true)]
+async fn load_loses_no_value_of_a_dropped_column_that_two_restores_bring_back() {
+    let mut conflict_count = 0;
+    for delay_ms in (0..600).step_by(20) {
+        let cluster = Cluster::new(1);
+        let database = &cluster.open_database().await;
+        let run_query = async |text| database.query(QueryRequest::new(text)).await.unwrap();
+        let restore_version = async |version: u64| {
+            database.restore_version(parse(json!({"version": version}))).await.unwrap().version
+        };
+        run_query("CREATE NODE TABLE Item(id INT64 PRIMARY KEY, size INT64)").await;
+        let first_version = run_query("CREATE (:Item {id: 1, size: 1})").await.version;
+        run_query("ALTER TABLE Item ADD rank INT64").await;
+        let (store, pause_switch) = cluster.connect();
+        let loader = Database::from_store(store, NodeOptions::default()).await.unwrap();
+        let request = create_request(&[("Item", "id,rank\n1,8\n")], LoadOptions::default());
+        let load = start_load(&loader, request).await;
+        pause_switch.send_replace(true);
+        let removal = json!({"version": restore_version(first_version).await});
+        let version_without_column = run_query("MATCH (i:Item) SET i.size = 2").await.version;
+        database.revert_commit(parse(removal)).await.unwrap();
+        let version_with_column = run_query("ALTER TABLE Item DROP rank").await.version - 1;
+        pause_switch.send_replace(false);
+        let restore_column = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            pause_switch.send_replace(true);
+            // The first restore erases the record of the drop.
+            restore_version(version_without_column).await;
+            let version = restore_version(version_with_column).await;
+            pause_switch.send_replace(false);
+            version
+        };
+        let (outcome, restored_version) = tokio::join!(biased; load, restore_column);
+        let latest = run_query("MATCH (i:Item) RETURN i.size, i.rank").await;
+        if let Err(error) = outcome {
+            assert_eq!((error.code, latest.version), (ErrorCode::Conflict, restored_version));
+            conflict_count += 1;
+        } else if latest.version > restored_version {
+            assert_eq!(json!(latest.rows), json!([[2, 8]]), "after {delay_ms} ms");
+        }
+    }
+    assert!(conflict_count > 0, "no load caught up before the restores");
+}

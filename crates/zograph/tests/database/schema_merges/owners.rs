@@ -327,3 +327,16 @@ async fn resolution_of_the_own_conflict_of_an_edge_replaces_no_unnamed_unit() {
         harness.assert_symbols("fail", &[rule, owner_rule.clone()], "s>s s@a").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn resolution_of_a_moved_dangling_edge_drops_it_from_the_unit_that_wins() {
+    let base = create_base("s@a") + &create_call("s", "s", "a");
+    let left = create_symbols("other@b") + "MATCH (f:File {path: 'a'}) DETACH DELETE f;";
+    let right = create_symbols("kept@b") + "MATCH ()-[call:Calls]->() SET call.file = 'b';";
+    let rules = [
+        resolve_file("a", "left"),
+        resolve_file("b", "right"),
+        resolve_edge("Calls", ["s", "s"], "left"),
+    ];
+    diverge(&base, &left, &right).await.assert_symbols("fail", &rules, "kept@b").await;
+}

@@ -16,3 +16,4 @@
   mostly for refusals, and the commit threads 12%. With all other threads set to `nice` 10 from outside, one run recovered within
   8 s. That is not built: it has [delayed reads](read-admission.md) before. The slowest write after the loss of both standbys
   then fell only from 4.3 to 3.7 s, in one run each.
+- **Expected to fail:** `test_high_rate_on_cold_caches_causes_no_takeover`, which depends on timing.

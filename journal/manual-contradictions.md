@@ -20,7 +20,7 @@ A model reviewer listed twenty such places. This is the state of each in 0.2.0.
 | Every write lands | Merges, imports, index builds and row-local update jobs land beside writers. The list of spurious conflicts has the update job, which is also a known issue |
 | Open jobs in an upgrade | The manual says that the status is kept and the job expires |
 | Every release reads every format | The manual adds "after an upgrade". The refusal of a merge of ambiguous history stays, since 0.1.0 could merge two different tables there |
-| One memory limit | The exceptions are known issues. The disk cache's index is outside `--cache-mib`, as the manual says |
+| One memory limit | The remaining exceptions are known issues. The disk cache's index is outside `--cache-mib`, as the manual says |
 | Streams of any size | A continuation [no longer times out](bug-stream-continuation-times-out.md). The introduction names the limit on sorting and grouping |
 | A hidden merge base | Both pages say null with `is_base_hidden` |
 | A timed-out write | Both pages give exit code 7. Asking the status would take as long as the write, and so defeat the timeout |

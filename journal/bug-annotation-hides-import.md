@@ -1,9 +1,10 @@
-# An annotation after an import of one file failed a large import
+# An annotation after an import of one file fails a large import (open)
 
 - **Found by:** a model reviewer of the fixes to loads.
 - **Symptom:** During a large import, another import changed only the generation of a file, and a statement then set an added column of
   that file. The large import failed with `conflict` instead of keeping the file.
 - **Cause:** `classify_file_changes` examined only the last writer of the `File` row, and no edge had the import as its writer.
-- **Fix:** Before it classifies a `File` row as edited, it follows the row's earlier versions for as long as they differ only in annotations.
-- **Cost:** One read of an earlier version for each such annotation. If that version has expired, the outcome is still `conflict`.
-- **Test:** `a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_annotated`.
+- **Attempt that failed:** `e177a01` followed the row's earlier versions for as long as they differed only in annotations. Beyond the history cache, each step
+  replayed a range of the log: a reviewing model's import of 2.8 s had read 17 GiB and not finished after 60 s. That is worse than the conflict, so it was undone.
+- **Not tried:** Resolving only the files that no edge shows as imported, in the order of their versions.
+- **Test, expected to fail:** `a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_annotated`.

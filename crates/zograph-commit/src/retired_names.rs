@@ -19,8 +19,11 @@ use crate::{BranchName, Error, Result};
 const INTENT_PREFIX: &str = "intents/";
 const LOST_HEAD_PREFIX: &str = "lost-heads/";
 
-/// Declares that the intents of `name` in `store` belong to no head yet.
+/// Declares that the intents of `name` in `store` belong to no head yet, unless it was given up there.
 pub(crate) async fn declare_unpublished_name(store: &Store, name: &str) -> Result<()> {
+    if let NameUse::Used = find_name_use(store, &BranchName::new(name)?).await? {
+        return Ok(());
+    }
     Ok(store.put_immutable(&format_unpublished_name_key(name), encode_object(&())).await?)
 }
 

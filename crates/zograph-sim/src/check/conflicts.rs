@@ -171,7 +171,8 @@ impl Checker<'_> {
             matches!(self.get_committed_change(call_index)?, Change::Load { .. })
                 .then(|| self.calls[call_index].start.version..version)
         };
-        let loaded_columns = (1..version)
+        let state = self.timelines.get_state(self.branch, version);
+        let loaded_columns = (state.map_or(version, |state| state.incarnation.1)..version)
             .filter_map(list_versions_during_load)
             .flatten()
             .filter_map(|version| self.get_table(version, table))

@@ -9,7 +9,7 @@
 //!
 //! A small index, and a file that a guard names, are never kept: the import is planned again.
 //! Neither is a file that has got an older generation, whose guard would fail after the import.
-//! Every plan keeps the other files that have changed since the first job with its write ID was opened.
+//! Every plan keeps the other files that have changed since the job was opened.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -173,7 +173,7 @@ impl Reconciler<'_> {
         let old_values = checked.ok_or_else(request_catch_up)?.get_entries(&keys).await?;
         let current = self.schema.get_table_by_id(schema.id)?;
         for (row, old_value) in compared_rows.into_iter().zip(old_values) {
-            let (file, Entry { key, value, version, .. }, replaces_file, is_branch_operation) = row;
+            let (file, Entry { key, value, .. }, replaces_file, is_branch_operation) = row;
             let files = match (&old_value.flatten(), &value) {
                 (None, None) => continue,
                 (Some(old), Some(new)) if current.are_values_equal(&key, old, new)? => continue,
@@ -186,46 +186,11 @@ impl Reconciler<'_> {
                 }
                 _ if replaces_file => &mut self.file_changes.kept,
                 _ if is_branch_operation => return Err(self.create_file_conflict(&file)),
-                (_, Some(new))
-                    if is_file
-                        && self.is_annotated_import(table, &key, version, new.clone()).await? =>
-                {
-                    &mut self.file_changes.kept
-                }
                 _ => &mut self.file_changes.edited,
             };
             files.insert(file);
         }
         Ok(())
-    }
-
-    /// Returns whether only annotations separate `value`, which the `File` row `key` got in
-    /// `version`, from an import after the checked version.
-    async fn is_annotated_import(
-        &mut self,
-        files: &TablePlan,
-        key: &[u8],
-        mut version: u64,
-        value: Bytes,
-    ) -> Result<bool> {
-        let current = self.schema.get_table_by_id(files.schema.id)?;
-        loop {
-            match self.file_changes.writers[&version] {
-                Writer::Import(_) => return Ok(true),
-                Writer::Commit | Writer::TableLoad => {}
-                Writer::BranchOperation | Writer::Unknown => return Ok(false),
-            }
-            match self.read_earlier_row(current.get_primary_tree(), key, version - 1).await? {
-                Some((old_version, old_value))
-                    if (self.plan.checked_version + 1..version).contains(&old_version)
-                        && is_annotation(files, current, key, [&old_value, &value])? =>
-                {
-                    version = old_version;
-                }
-                _ => return Ok(false),
-            }
-            self.file_changes.read_writers(self.snapshot, BTreeSet::from([version])).await?;
-        }
     }
 
     /// Returns whether a kept file owned the deleted row `key`, and if so has it corrected again.

@@ -214,8 +214,7 @@ impl LoadWrite {
             let mut plan = plan.clone();
             if checked.version() < context.base.version() {
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
-                let reconciler = Reconciler::new(&mut plan, &context.base, &context.schema, site)
-                    .with_branch(job.branch());
+                let reconciler = Reconciler::new(&mut plan, &context.base, &context.schema, site);
                 Box::pin(reconciler.keep_earlier_files(checked.version())).await?;
             }
             Ok(plan)
@@ -288,10 +287,8 @@ impl LoadWrite {
                 let latest = job.branch().get_snapshot(None).await?;
                 let schema = plan.record_removed_columns(&*Schema::read_snapshot(&latest).await?);
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
-                let (change_count, _) = Reconciler::new(&mut plan, &latest, &schema, site)
-                    .with_branch(job.branch())
-                    .apply_changes()
-                    .await?;
+                let (change_count, _) =
+                    Reconciler::new(&mut plan, &latest, &schema, site).apply_changes().await?;
                 plan.remove_kept_edges(&latest, &context.namer).await?;
                 checked = latest;
                 if change_count < CAUGHT_UP_CHANGE_COUNT {

@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{
     Direction, Schema, SortOrder, TableSchema, create_row_error, run_concurrently,
 };
@@ -72,7 +72,6 @@ pub(super) struct Reconciler<'a> {
     pub(super) snapshot: &'a Snapshot,
     pub(super) schema: &'a Schema,
     site: Site<'a>,
-    branch: Option<&'a Branch>,
     patch: Patch,
     patch_bytes: usize,
     change_count: usize,
@@ -87,42 +86,7 @@ impl<'a> Reconciler<'a> {
         site: Site<'a>,
     ) -> Self {
         let (patch, patch_bytes, change_count, file_changes) = Default::default();
-        Self {
-            plan,
-            snapshot,
-            schema,
-            site,
-            branch: None,
-            patch,
-            patch_bytes,
-            change_count,
-            file_changes,
-        }
-    }
-
-    /// Sets the `branch` that supplies the versions to which the snapshot cannot be rewound.
-    pub(super) fn with_branch(self, branch: &'a Branch) -> Self {
-        Self { branch: Some(branch), ..self }
-    }
-
-    /// Returns the version and the value of the row `key` as of `version`, unless that has expired.
-    pub(super) async fn read_earlier_row(
-        &self,
-        tree: TreeId,
-        key: &[u8],
-        version: u64,
-    ) -> Result<Option<(u64, Bytes)>> {
-        let read_row = |snapshot: Snapshot| async move {
-            Ok(snapshot.get(tree, key).await?.and_then(|cell| Some((cell.version, cell.value?))))
-        };
-        if let Some(snapshot) = self.snapshot.rewind(version) {
-            return read_row(snapshot).await;
-        }
-        let branch = self.branch.ok_or_else(request_catch_up)?;
-        match Box::pin(branch.continue_read(Some(version), read_row)).await {
-            Err(Error { code: ErrorCode::VersionExpired, .. }) => Ok(None),
-            result => result,
-        }
+        Self { plan, snapshot, schema, site, patch, patch_bytes, change_count, file_changes }
     }
 
     /// Advances the plan to the snapshot. Returns the number of changed rows that it read, and the

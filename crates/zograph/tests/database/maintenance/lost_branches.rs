@@ -134,6 +134,29 @@ async fn name_that_the_source_gave_up_after_a_killed_backup_stays_unused_in_the_
 }
 
 #[tokio::test(start_paused = true)]
+async fn killed_backup_does_not_free_a_name_that_was_given_up_in_its_destination() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.fork("release", "main").await;
+    writer.commit_fragment("release", upsert_files("release", 20, 1)).await;
+    writer.fork("hotfix", "release").await;
+    let rows = writer.dump("hotfix", None).await;
+    source.advance_time(Duration::ZERO).await;
+    let head = source.objects.get("heads/release").await.unwrap().bytes;
+    delete_head_and_marker_of_release(&source).await;
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    source.objects.put("heads/release", head).await.unwrap();
+    let (process, connection) = (source.start_process(), copy.start_process());
+    let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+    // The parts of the publication precede the swap of `backup/state`.
+    while copy.list_keys("backup/").len() < 2 {
+        assert!(connection.pause_during(1, &mut backup).await);
+    }
+    process.pause();
+    assert_name_stays_unused(&copy, &rows).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn takeover_in_a_promoted_copy_does_not_wait_for_the_listing_of_declarations() {
     let (source, _) = Cluster::create(1).await;
     let copy = source.create_empty_store();

@@ -12,3 +12,6 @@
 - **Cost:** Each plan of a large import scans the write IDs of the open and restartable jobs. A resent one also reads the log.
 - **Tests:** `a_resent_import_keeps_the_files_that_changed_during_its_first_job`, and the expected failure
   `a_resent_import_keeps_a_file_beside_a_conflicting_edit`.
+
+A reviewing model found one more open form: a file's deletion and a compaction with `drop_tombstones` count as such a conflict. Overwriting only the
+conflicting file would narrow all of these, and was not tried.

@@ -690,7 +690,7 @@ async fn a_large_import_sees_the_commits_between_its_start_and_its_first_plan() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "annotations")]
+#[should_panic(expected = "annotations: Err(Error { code: Conflict")]
 async fn a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_annotated() {
     let create_steps = |statement| {
         vec![

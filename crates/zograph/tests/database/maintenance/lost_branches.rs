@@ -157,6 +157,26 @@ async fn killed_backup_does_not_free_a_name_that_was_given_up_in_its_destination
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "given up")]
+async fn name_given_up_between_two_killed_backups_stays_free_in_the_previous_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    writer.fork("release", "main").await;
+    for _ in 0..2 {
+        let previous_keys = copy.list_keys("backup/");
+        let (process, connection) = (source.start_process(), copy.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        while copy.list_keys("backup/").iter().all(|key| previous_keys.contains(key)) {
+            assert!(connection.pause_during(1, &mut backup).await);
+        }
+        drop(backup);
+        delete_head_and_marker_of_release(&source).await;
+    }
+    copy.start_process().fork("release", "main").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn takeover_in_a_promoted_copy_does_not_wait_for_the_listing_of_declarations() {
     let (source, _) = Cluster::create(1).await;
     let copy = source.create_empty_store();

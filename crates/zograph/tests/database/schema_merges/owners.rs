@@ -340,3 +340,17 @@ async fn resolution_of_a_moved_dangling_edge_drops_it_from_the_unit_that_wins() 
     ];
     diverge(&base, &left, &right).await.assert_symbols("fail", &rules, "kept@b").await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its resolution can replace all rows")]
+async fn refusal_of_a_moved_dangling_edge_asks_for_no_resolution_that_it_has() {
+    let base = create_base("s@a") + &create_call("s", "s", "a");
+    let left = create_symbols("other@b") + "MATCH (f:File {path: 'a'}) DETACH DELETE f;";
+    let right = "MATCH ()-[call:Calls]->() SET call.file = 'b';";
+    let rules = [
+        resolve_file("a", "left"),
+        resolve_file("b", "right"),
+        resolve_edge("Calls", ["s", "s"], "right"),
+    ];
+    diverge(&base, &left, right).await.assert_conflict("fail", &rules, "cannot be applied").await;
+}

@@ -6,7 +6,7 @@ use crate::check::{CheckOptions, run_check};
 use crate::report::Report;
 use crate::scenarios::{
     active_branches, branches, bulk, cold_start, commits, compaction, day, naive, neighbours,
-    read_mix, reads,
+    populate, read_mix, reads,
 };
 use crate::versions;
 
@@ -48,6 +48,8 @@ enum Command {
     ActiveBranches(active_branches::ActiveBranchesOptions),
     /// Bulk loads under commits.
     Load(bulk::LoadOptions),
+    /// Saves the generated graph in a directory, for `--dataset-dir`.
+    Populate(populate::PopulateOptions),
     /// The first import of the whole graph, then a full compaction.
     Import(bulk::ImportOptions),
     /// Compaction of one table under commits that update and delete its rows.
@@ -79,6 +81,7 @@ impl Arguments {
             Command::Branches(options) => branches::run_branches(options).await,
             Command::ActiveBranches(options) => active_branches::run_active_branches(options).await,
             Command::Load(options) => bulk::run_load(options).await,
+            Command::Populate(options) => populate::run_populate(options).await,
             Command::Import(options) => bulk::run_import(options).await,
             Command::Compaction(options) => compaction::run_compaction(options).await,
             Command::Feed(options) => versions::log::run_feed(options).await,

@@ -137,6 +137,10 @@ impl Response {
         matches!(self.status, 429 | 503 | 504)
     }
 
+    pub(crate) fn has_error_code(&self, code: &str) -> bool {
+        serde_json::from_slice::<Value>(&self.body).is_ok_and(|body| body["error"]["code"] == code)
+    }
+
     /// Parses the body of a successful response; any other status is an error.
     pub(crate) fn parse<T: DeserializeOwned>(&self) -> Result<T> {
         ensure!(self.is_success(), "{}", self.describe());

@@ -6,6 +6,8 @@ use crate::cluster::{Cluster, StoreCounts, Usage, read_usage};
 use crate::report::Report;
 use crate::statistics::Distribution;
 
+const BUSIEST_SERVER_COUNT: usize = 6;
+
 /// The counters of a cluster at one moment.
 pub(crate) struct Meter {
     time: Instant,
@@ -43,7 +45,10 @@ impl Meter {
                 report
                     .add_number(format!("store_{operation}_per_{unit}"), count as f64 / unit_count);
             }
-            report.add_headlines(&[&format!("store_puts_per_{unit}")]);
+            report.add_headlines(&[
+                &format!("store_puts_per_{unit}"),
+                &format!("store_block_gets_per_{unit}"),
+            ]);
         }
         let start_usage: Vec<&Usage> =
             self.servers.iter().chain(&self.emulator).chain(&self.generator).collect();
@@ -63,9 +68,21 @@ impl Meter {
                 report
                     .add_number(format!("server_{name}_peak_mib"), memory.get_percentile(percent));
             }
+            let busiest: Vec<_> = cores
+                .list_descending()
+                .take(BUSIEST_SERVER_COUNT)
+                .map(|count| format!("{count:.2}"))
+                .collect();
+            report.add("busiest_servers_cores", busiest.join(","));
             report.add_headlines(&["server_max_cores", "server_max_peak_mib"]);
         }
-        for (name, usage) in [("emulator", end.emulator), ("generator", end.generator)] {
+        let committer_id = cluster.find_busiest_committer().await;
+        let committer = end.servers.iter().find(|usage| Some(usage.process_id) == committer_id);
+        for (name, usage) in [
+            ("committer", committer.copied()),
+            ("emulator", end.emulator),
+            ("generator", end.generator),
+        ] {
             if let Some(usage) = usage {
                 report.add_number(format!("{name}_cores"), compute_core_count(&usage));
                 report.add_number(format!("{name}_peak_mib"), usage.peak_memory_mib);

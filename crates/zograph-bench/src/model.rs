@@ -28,9 +28,19 @@ impl<'a> Model<'a> {
         self.changed_groups.entry(group).or_insert_with(generate_rows)
     }
 
+    /// Whether `change` is a guard that does not hold.
+    pub(crate) fn is_failed_guard(&self, change: &Change) -> bool {
+        let Change::RequireRevisionBelow(group, revision) = *change else { return false };
+        self.list_members(group, 1).iter().any(|member| member.value >= revision)
+    }
+
     pub(crate) fn apply_change(&mut self, change: &Change) {
         let rows = self.track_group(change.get_group());
         match change {
+            Change::RequireRevisionBelow(..) => {}
+            Change::InsertIfAbsent(_, member) => {
+                rows.entry((member.target, member.ordinal)).or_insert(member.value);
+            }
             Change::Upsert(_, member) => {
                 rows.insert((member.target, member.ordinal), member.value);
             }

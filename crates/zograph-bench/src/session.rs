@@ -21,7 +21,7 @@ use crate::open_loop::{Sample, Schedule, run_open_loop};
 use crate::report::Report;
 use crate::statistics::Outcome;
 use crate::verify::{Observations, digest_rows, verify_database};
-use crate::workload::{Change, Workload, Write, WriteKind};
+use crate::workload::{Change, Workload, Write, WriteKind, read_generation};
 
 /// The row limit of a read of edges.
 pub(crate) const PAGE_SIZE: usize = 100;
@@ -45,6 +45,9 @@ pub(crate) struct SessionOptions {
     /// 120 bytes per row.
     #[arg(long, default_value_t = 150_000_000, help_heading = "Data")]
     pub rows_per_load: u64,
+    /// Index the names of symbols. Indexer commits imply this.
+    #[arg(long, help_heading = "Data")]
+    pub name_index: bool,
     /// Read back at most this many changed rows, chosen at random.
     #[arg(long, default_value_t = 2_000_000, help_heading = "Data")]
     pub verify_row_limit: usize,
@@ -56,6 +59,10 @@ pub(crate) struct SessionOptions {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum WriteOutcome {
     Committed(u64),
+    /// The guard failed. The response had arrived at this generation.
+    Conflict {
+        response_generation: i64,
+    },
     /// Every attempt was refused or never sent.
     Refused,
     Unknown,
@@ -69,7 +76,14 @@ pub(crate) struct WriteResult {
 
 impl Outcome for WriteResult {
     fn is_success(&self) -> bool {
-        matches!(self.outcome, WriteOutcome::Committed(_))
+        matches!(self.outcome, WriteOutcome::Committed(_)) || self.is_conflict()
+    }
+}
+
+impl WriteResult {
+    /// Whether a later generation of the file arrived first. That answer completes the write.
+    pub(crate) fn is_conflict(&self) -> bool {
+        matches!(self.outcome, WriteOutcome::Conflict { .. })
     }
 }
 
@@ -135,6 +149,12 @@ impl Session {
                 session.import_dataset(true).await?;
             }
         }
+        // A saved dataset has the index.
+        match (options.cluster.dataset_dir.is_some(), options.name_index) {
+            (false, true) => populate::create_name_index(&session.api).await?,
+            (true, false) => populate::drop_name_index(&session.api).await?,
+            _ => {}
+        }
         Ok(session)
     }
 
@@ -183,7 +203,7 @@ impl Session {
     }
 
     pub(crate) fn generate_write(&self, kind: WriteKind) -> Write {
-        Write { kind, seed: self.generate_seed() }
+        Write::new(kind, self.generate_seed())
     }
 
     pub(crate) fn create_schedule(&self, rate: f64, duration: Duration) -> Schedule {
@@ -201,7 +221,7 @@ impl Session {
         self.observations.lock().writes.push((write, outcome));
     }
 
-    /// Records the answer to `write` on `main`. No write of a benchmark is invalid or conflicts.
+    /// Records the answer to `write` on `main`. Only an indexer commit may conflict.
     pub(crate) fn record_exchange(&self, write: Write, exchange: Exchange) -> WriteResult {
         let Exchange { result, attempts } = exchange;
         let mut outcome =
@@ -211,6 +231,9 @@ impl Session {
             match response.parse::<Receipt>() {
                 Ok(receipt) if receipt.write_id == write_id => {
                     outcome = WriteOutcome::Committed(receipt.version);
+                }
+                _ if write.kind == WriteKind::Indexer && response.has_error_code("conflict") => {
+                    outcome = WriteOutcome::Conflict { response_generation: read_generation() };
                 }
                 _ => {
                     self.add_violation(format!("wrong answer: {write_id}: {}", response.describe()))
@@ -262,7 +285,7 @@ impl Session {
         let session = self.clone();
         run_open_loop(schedule, move |seed| {
             let (session, api) = (session.clone(), apis[seed as usize % apis.len()].clone());
-            async move { session.send_write_through(&api, Write { kind, seed }, policy).await }
+            async move { session.send_write_through(&api, Write::new(kind, seed), policy).await }
         })
         .await
     }

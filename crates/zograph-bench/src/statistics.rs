@@ -34,6 +34,10 @@ impl Distribution {
         }))
     }
 
+    pub(crate) fn list_descending(&self) -> impl Iterator<Item = f64> {
+        self.sorted_values.iter().rev().copied()
+    }
+
     /// Returns the nearest-rank percentile, or NaN if there are no values.
     pub(crate) fn get_percentile(&self, percent: f64) -> f64 {
         let rank = (self.sorted_values.len() as f64 * percent / 100.0).ceil() as usize;

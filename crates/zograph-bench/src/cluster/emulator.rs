@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use clap::ValueEnum;
+use tempfile::TempDir;
 use tokio::process::Command;
 use zograph_emulator::Profile;
 use zograph_emulator::{EmulatorClient, Faults, Operation, Statistics};
 
 use super::ClusterOptions;
 use super::process::{Process, Usage, create_command};
+use super::saved_store::link_saved_store;
 
 /// Cumulative counters of an emulator, by name.
 pub(crate) type StoreCounts = BTreeMap<&'static str, u64>;
@@ -21,6 +22,8 @@ pub(crate) struct ObjectStore {
     /// `None` if only the servers were given.
     endpoint: Option<String>,
     process: Option<Process>,
+    /// The copy of a saved store, which is deleted after `process` has been killed.
+    _linked_store: Option<TempDir>,
 }
 
 impl ObjectStore {
@@ -28,21 +31,24 @@ impl ObjectStore {
         let mut endpoint =
             options.store_endpoint.as_ref().map(|url| url.trim_end_matches('/').into());
         let mut process = None;
+        let linked_store = options.dataset_dir.as_deref().map(link_saved_store).transpose()?;
         if endpoint.is_none() && options.server_urls.is_empty() {
             let mut command = create_command(&options.find_executable()?);
             command.args(["emulator", "--listen", "127.0.0.1:0", "--profile", &options.profile]);
-            if let Some(directory) = &options.emulator_data_dir {
+            let linked_directory = linked_store.as_ref().map(TempDir::path);
+            if let Some(directory) = linked_directory.or(options.emulator_data_dir.as_deref()) {
                 command.arg("--data-dir").arg(directory);
             }
             let emulator = Process::start(command, &log_directory.join("emulator.log")).await?;
             endpoint = Some(format!("http://{}", emulator.address));
             process = Some(emulator);
         }
-        let profile = Profile::from_str(&options.profile, false).ok().filter(|_| process.is_some());
-        let bucket = profile.unwrap_or_default().get_bucket();
-        let create_url = || format!("s3://{bucket}/bench-{:016x}", rand::random::<u64>());
-        let url = options.store_url.clone().unwrap_or_else(create_url);
-        Ok(Self { url, endpoint, process })
+        let url = match &options.store_url {
+            Some(url) => url.clone(),
+            None if linked_store.is_some() => options.build_saved_store_url(),
+            None => options.build_store_url(&format!("bench-{:016x}", rand::random::<u64>())),
+        };
+        Ok(Self { url, endpoint, process, _linked_store: linked_store })
     }
 
     fn get_endpoint(&self) -> Result<&str> {
@@ -98,10 +104,14 @@ impl ObjectStore {
 
     pub(crate) async fn read_counts(&self) -> Option<StoreCounts> {
         let statistics = self.read_statistics().await?;
+        let data_prefixes =
+            statistics.by_prefix.iter().filter(|(prefix, _)| prefix.contains("/data/"));
+        let block_gets = data_prefixes.filter_map(|(_, counters)| counters.get(&Operation::Get));
         Some(StoreCounts::from([
             ("requests", statistics.total.request_count),
             ("puts", statistics.get_request_count(Operation::Put)),
             ("gets", statistics.get_request_count(Operation::Get)),
+            ("block_gets", block_gets.map(|counters| counters.request_count).sum()),
             ("lists", statistics.get_request_count(Operation::List)),
             ("swaps", statistics.total.conditional_put_count),
             ("failed_swaps", statistics.total.failed_conditional_put_count),

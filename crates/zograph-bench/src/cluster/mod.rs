@@ -5,6 +5,7 @@ mod emulator;
 mod options;
 mod process;
 mod proxy;
+mod saved_store;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,6 +24,7 @@ use self::process::{Process, create_command};
 pub(crate) use self::process::{Usage, read_usage};
 pub(crate) use self::proxy::LinkState;
 use self::proxy::Proxy;
+pub(crate) use self::saved_store::create_sibling_directory;
 use crate::connector::LocalListeners;
 use crate::http::HttpClient;
 
@@ -65,6 +67,9 @@ impl Cluster {
     /// `proxied_links`.
     pub(crate) async fn start(options: &ClusterOptions, proxied_links: &[Link]) -> Result<Self> {
         let cluster = Self::start_store(options, proxied_links).await?;
+        if options.dataset_dir.is_some() {
+            cluster.upgrade_store().await?;
+        }
         if cluster.owns_servers() {
             cluster.restart_all_servers().await?;
         }
@@ -158,6 +163,14 @@ impl Cluster {
         Ok(command)
     }
 
+    /// Converts a store that an earlier release has written to the format of the executable.
+    async fn upgrade_store(&self) -> Result<()> {
+        let output = self.create_command("upgrade")?.output().await?;
+        let errors = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "zograph upgrade failed with {}: {errors}", output.status);
+        Ok(())
+    }
+
     /// Creates a `zograph load` command that still lacks its inputs.
     pub(crate) fn create_load_command(&self, write_id: &str) -> Result<Command> {
         let mut command = self.create_command("load")?;
@@ -174,6 +187,8 @@ impl Cluster {
         // The overload scenarios create tokens for some clients, and the others have none.
         command.arg("--allow-unauthenticated");
         command.args(["--listen", "127.0.0.1:0"]).args(&self.options.server_arguments);
+        // A variable, so that one of `server_arguments` can override it.
+        command.env("ZOGRAPH_CACHE_MIB", self.options.cache_mib.to_string());
         let default_threads = (self.servers.len() > 32).then_some(2);
         if let Some(thread_count) = self.options.server_threads.or(default_threads) {
             command.args(["--threads", &thread_count.to_string()]);
@@ -235,6 +250,12 @@ impl Cluster {
         }
     }
 
+    /// Sends a server SIGTERM, and waits for its exit.
+    pub(crate) async fn stop_server(&self, server_index: usize) -> Result<()> {
+        let process = self.servers[server_index].write().process.take();
+        process.with_context(|| format!("server {server_index} is not running"))?.stop().await
+    }
+
     /// Kills a server if it runs, and starts a new process in its stead.
     pub(crate) async fn restart_server(&self, server_index: usize) -> Result<()> {
         self.kill_server(server_index);
@@ -285,6 +306,15 @@ impl Cluster {
     /// Returns the servers that consider themselves the committer of some branch.
     pub(crate) async fn find_committers(&self) -> Vec<usize> {
         self.find_role_holders("zograph_committer_branches").await
+    }
+
+    /// Returns the process ID of the server that has published the most commits.
+    pub(crate) async fn find_busiest_committer(&self) -> Option<u32> {
+        let commit_counts = self.read_metric_of_all("zograph_commits_total").await;
+        let servers = self.servers.iter().zip(commit_counts);
+        let committers = servers.filter(|(_, count)| *count > Some(0.0));
+        let (server, _) = committers.max_by_key(|(_, count)| count.map(|count| count as u64))?;
+        Some(server.read().process.as_ref()?.read_usage()?.process_id)
     }
 
     /// Returns the servers that consider themselves a follower of some branch.

@@ -3,6 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use zograph_emulator::Profile;
 
 /// The servers and the store to start, or to use.
 #[derive(Clone, Debug, clap::Args)]
@@ -14,6 +16,9 @@ pub(crate) struct ClusterOptions {
     /// Worker threads of each server [default: 2 above 32 servers, else one per core].
     #[arg(long)]
     pub server_threads: Option<usize>,
+    /// Cache of each server, in MiB.
+    #[arg(long, default_value_t = 256)]
+    pub cache_mib: u64,
     /// Start the servers with no connections between them.
     #[arg(long)]
     pub store_only: bool,
@@ -35,6 +40,9 @@ pub(crate) struct ClusterOptions {
     /// Keep the emulator's objects in this directory instead of in memory.
     #[arg(long)]
     pub emulator_data_dir: Option<PathBuf>,
+    /// Start from a copy of the graph that `populate` has saved in this directory.
+    #[arg(long, conflicts_with_all = ["emulator_data_dir", "server_urls", "store_endpoint", "store_url"])]
+    pub dataset_dir: Option<PathBuf>,
     /// Use this running S3 endpoint (http://HOST:PORT) instead of starting an emulator.
     #[arg(long)]
     pub store_endpoint: Option<String>,
@@ -50,6 +58,18 @@ pub(crate) struct ClusterOptions {
 }
 
 impl ClusterOptions {
+    /// Returns the URL of `prefix` in the bucket of the profile, if an emulator is to be started.
+    pub(super) fn build_store_url(&self, prefix: &str) -> String {
+        let starts_emulator = self.store_endpoint.is_none() && self.server_urls.is_empty();
+        let profile = Profile::from_str(&self.profile, false).ok().filter(|_| starts_emulator);
+        format!("s3://{}/{prefix}", profile.unwrap_or_default().get_bucket())
+    }
+
+    /// Returns the URL of the database in a `dataset_dir`.
+    pub(crate) fn build_saved_store_url(&self) -> String {
+        self.build_store_url("dataset")
+    }
+
     pub(super) fn find_executable(&self) -> Result<PathBuf> {
         let path = match &self.executable {
             Some(path) => path.clone(),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -77,6 +77,13 @@ impl Process {
     pub(crate) fn terminate(&mut self) {
         self.is_terminated = true;
         self.send_signal(Signal::TERM);
+    }
+
+    pub(crate) async fn stop(mut self) -> Result<()> {
+        self.terminate();
+        let status = self.child.wait().await?;
+        ensure!(status.success(), "the process at {} exited with {status}", self.address);
+        Ok(())
     }
 
     /// Describes the exit status if the child has exited, unless `terminate` led to status 0.

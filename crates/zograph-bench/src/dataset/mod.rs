@@ -60,6 +60,12 @@ pub(crate) struct Dataset {
     pub tables: Vec<Table>,
 }
 
+/// Draws a lognormal factor with mean 1. The median is 43% of the mean, as in real indexes.
+pub(crate) fn sample_size_factor(random: &mut SmallRng) -> f64 {
+    let sigma = 1.3;
+    (sigma * random.sample::<f64, _>(StandardNormal) - sigma * sigma / 2.0).exp()
+}
+
 impl Dataset {
     /// At `scale` 1 the graph has 110 million nodes and 850 million edges.
     pub(crate) fn new(scale: f64, seed: u64) -> Result<Self> {
@@ -145,9 +151,7 @@ impl Dataset {
         }
         let mut degree = self.get_table(group.table).row_count as f64 / f64::from(group_count);
         if degree > 2.0 {
-            // A lognormal factor with mean 1: the median is 43% of the mean, as in real indexes.
-            let sigma = 1.3;
-            degree *= (sigma * random.sample::<f64, _>(StandardNormal) - sigma * sigma / 2.0).exp();
+            degree *= sample_size_factor(random);
         }
         (degree.min(MAX_DEGREE) + random.random::<f64>()) as usize
     }
@@ -157,6 +161,12 @@ impl Dataset {
         let random = &mut self.create_random(group);
         let degree = self.sample_degree(group, random);
         self.generate_rows(group, degree, random)
+    }
+
+    /// Returns the first node of `target` that is near `group`, such as a file's first symbol.
+    pub(crate) fn get_neighbourhood_start(&self, group: Group, target: TableIndex) -> u32 {
+        let scaled_index = u64::from(group.index) * u64::from(self.count_groups(target));
+        (scaled_index / u64::from(self.count_groups(group.table))) as u32
     }
 
     /// Returns up to `row_count` distinct rows of `group` in key order.
@@ -171,8 +181,7 @@ impl Dataset {
             return vec![member; row_count.min(1)];
         };
         let target_count = u64::from(self.count_groups(target));
-        let neighbourhood_start =
-            u64::from(group.index) * target_count / u64::from(self.count_groups(group.table));
+        let neighbourhood_start = u64::from(self.get_neighbourhood_start(group, target));
         // A narrow neighbourhood repeats each pair about 2.5 times.
         let neighbourhood_size = if has_ordinal { row_count / 4 + 1 } else { row_count + 1 };
         let mut members: Vec<Member> = (0..row_count)

@@ -9,18 +9,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use hyper::Method;
 use rustix::fs::{Mode, OFlags};
 use serde_json::{Value, json};
 
 use super::{Dataset, Group, Member, TableIndex};
-use crate::api::{Api, ReadResponse, Receipt};
+use crate::api::{Api, ReadResponse, Receipt, RetryPolicy};
 use crate::cluster::{Cluster, Usage, read_usage};
+use crate::http::encode_body;
 use crate::workload::{Change, Workload};
 
 const ROWS_PER_COMMIT: usize = 2000;
 const COMMIT_CONCURRENCY: usize = 8;
 const ROWS_PER_PART: u64 = 1_000_000;
 const MAX_PART_COUNT: u64 = 16;
+const SCHEMA_CHANGE_TIMEOUT: Duration = Duration::from_secs(7200);
 
 /// The row that records the scale and seed of a completely populated database.
 const MARKER_TABLE: &str = "Repository";
@@ -65,6 +68,24 @@ pub(crate) async fn create_tables(api: &Api, dataset: &Dataset) -> Result<()> {
         dataset.list_tables().map(|table| dataset.build_definition(table)).collect();
     let body = json!({"write_id": "setup-schema", "mutations": mutations});
     api.post::<Receipt>("/v1/commit", &body).await.map(drop)
+}
+
+/// Creates the index on the names of symbols, unless it exists. A large table takes minutes.
+pub(crate) async fn create_name_index(api: &Api) -> Result<()> {
+    change_schema(api, "CREATE INDEX symbol_name IF NOT EXISTS ON Symbol(name)").await
+}
+
+pub(crate) async fn drop_name_index(api: &Api) -> Result<()> {
+    change_schema(api, "DROP INDEX symbol_name IF EXISTS").await
+}
+
+async fn change_schema(api: &Api, query: &str) -> Result<()> {
+    let write_id = format!("setup-{:016x}", rand::random::<u64>());
+    let body = encode_body(&json!({"query": query, "write_id": write_id}));
+    // The answer is `write_in_progress` until the job has ended.
+    let policy = RetryPolicy { total_timeout: SCHEMA_CHANGE_TIMEOUT, ..RetryPolicy::default() };
+    let exchange = api.send(Method::POST, "/v1/query", body, policy).await;
+    exchange.parse::<Value>().map(drop).with_context(|| format!("{query} failed"))
 }
 
 pub(crate) async fn mark_populated(api: &Api, dataset: &Dataset) -> Result<()> {

@@ -33,8 +33,13 @@ pub(crate) struct JsonRow {
     pub line: Option<i64>,
 }
 
-fn push_name(output: &mut String, group: Group) {
-    push_words(output, u64::from(group.table) << 32 | u64::from(group.index), 4);
+/// Only an indexer commit writes a revision of at least this value.
+const MIN_GENERATION: i64 = 1 << 40;
+
+/// Each indexer commit changes the name of a node, and so its index entry. Other writes keep it.
+fn push_name(output: &mut String, group: Group, revision: i64) {
+    let generation = if revision >= MIN_GENERATION { revision.cast_unsigned() } else { 0 };
+    push_words(output, (u64::from(group.table) << 32 | u64::from(group.index)) ^ generation, 4);
 }
 
 impl Dataset {
@@ -62,7 +67,7 @@ impl Dataset {
         match self.get_table(group.table).kind {
             TableKind::Node { .. } => {
                 let mut name = String::with_capacity(40);
-                push_name(&mut name, group);
+                push_name(&mut name, group, member.value);
                 JsonRow {
                     key,
                     name: Some(name),
@@ -115,7 +120,7 @@ impl Dataset {
                 output.extend_from_within(key_range.clone());
             }
             match self.get_table(group.table).kind {
-                TableKind::Node { .. } => push_name(output, group),
+                TableKind::Node { .. } => push_name(output, group, member.value),
                 TableKind::Edge { target, has_ordinal, .. } => {
                     self.get_key_shape(target).push_key(output, member.target.into());
                     if has_ordinal {

@@ -8,13 +8,14 @@ use anyhow::{Result, ensure};
 use super::failover::{FailoverOptions, find_committer};
 use super::overload::{OverloadClients, add_overload};
 use super::takeovers::count_epochs;
-use super::{add_writes, parse_rate, parse_resend_delay, parse_seconds, wait_for_start, warm_up};
+use super::timeline::add_timeline;
+use super::{add_writes, parse_interval, parse_rate, parse_seconds, wait_for_start};
 use crate::api::RetryPolicy;
 use crate::http::PROXY_TIMEOUT;
 use crate::meter::Meter;
 use crate::report::Report;
-use crate::session::{ReadKind, Session, SessionOptions};
-use crate::statistics::Outcome;
+use crate::session::{ReadKind, Session, SessionOptions, WriteOutcome};
+use crate::statistics::count_scheduled_before;
 use crate::workload::WriteKind;
 
 /// A client that waits 30 s for a paused server would measure its own timeout, not the takeover.
@@ -51,15 +52,22 @@ pub(crate) struct CommitsOptions {
     #[arg(long, conflicts_with = "fault")]
     committer_cores: Option<NonZeroUsize>,
     /// Seconds without a response until a request also goes to another server [default: 30, or 2 with --fault].
-    #[arg(long, value_parser = parse_resend_delay)]
+    #[arg(long, value_parser = parse_interval)]
     resend_delay: Option<Duration>,
+    /// Seconds after which a request is no longer resent, and has infinite latency.
+    #[arg(long, default_value = "90", value_parser = parse_interval)]
+    retry_timeout: Duration,
+    /// Seconds that each value of the `timeline_*` figures covers.
+    #[arg(long, default_value = "5", value_parser = parse_interval)]
+    timeline_window: Duration,
     #[command(flatten)]
     failover: FailoverOptions,
     #[command(flatten)]
     session: SessionOptions,
 }
 
-pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
+pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
+    options.session.name_index |= options.kind == WriteKind::Indexer;
     let CommitsOptions { rate, duration, kind, read_rate, .. } = options;
     let fault = options.failover.fault;
     let overload_rate = options.overload_rates.iter().copied().fold(0.0, f64::max);
@@ -72,47 +80,63 @@ pub(crate) async fn run_commits(options: CommitsOptions) -> Result<Report> {
     let session = Session::start(&options.session, links, rate + read_rate + overload_rate).await?;
     let default_delay = if fault.is_some() { FAULT_RESEND_DELAY } else { PROXY_TIMEOUT };
     let resend_delay = options.resend_delay.unwrap_or(default_delay);
-    let policy = RetryPolicy { resend_delay, ..RetryPolicy::default() };
+    let policy = RetryPolicy {
+        resend_delay,
+        total_timeout: options.retry_timeout,
+        ..RetryPolicy::default()
+    };
     let mut overload_clients = None;
     if overload_rate > 0.0 {
         overload_clients =
             Some(OverloadClients::connect(&session, options.overload_client_count.get()).await?);
     }
-    // A longer pause after the warm-up would let the committer give up its role.
-    wait_for_start(options.start_time, options.warm_up + Duration::from_secs(2)).await?;
-    warm_up(&session, kind, rate, read_rate, options.warm_up).await;
-    if let Some(core_count) = options.committer_cores {
-        let committer = find_committer(session.cluster()).await?;
-        session.cluster().isolate_servers(&[committer], core_count.get())?;
-    }
+    wait_for_start(options.start_time, options.warm_up).await?;
 
-    let mut report = Report::default();
-    let meter = Meter::start(session.cluster()).await;
-    let epoch_count = count_epochs(session.cluster()).await;
-    wait_for_start(options.start_time, Duration::ZERO).await?;
-    let start = Instant::now();
-    let write_schedule = session.create_schedule(rate, duration);
-    let read_schedule = session.create_schedule(read_rate, duration);
-    let run_overload = async {
-        let Some(clients) = &overload_clients else { return Vec::new() };
-        clients.run_periods(kind, &options.overload_rates, start..start + duration, policy).await
+    // The load has no pause after the warm-up, which would hide a backlog.
+    let cluster = session.cluster();
+    let start = Instant::now() + options.warm_up;
+    let write_schedule = session.create_schedule(rate, options.warm_up + duration);
+    let read_schedule = session.create_schedule(read_rate, options.warm_up + duration);
+    let run_load = async {
+        Ok(tokio::join!(
+            session.run_writes(kind, write_schedule, policy),
+            session.run_reads(ReadKind::Mixed, None, read_schedule, policy),
+        ))
     };
-    let (writes, reads, periods, fault_result) = tokio::join!(
-        session.run_writes(kind, write_schedule, policy),
-        session.run_reads(ReadKind::Mixed, None, read_schedule, policy),
-        run_overload,
-        options.failover.inject_faults(session.cluster(), start + duration, &mut report),
-    );
-    let faults = fault_result?;
-    let all_writes = periods.iter().flat_map(|period| &period.writes).chain(&writes);
-    let commit_count = all_writes.filter(|write| write.result.is_success()).count();
-    add_writes(&mut report, "commit", &writes);
-    report.add_stream("read", &reads);
-    options.failover.report_requests(session.cluster(), &faults, &writes, &reads, &mut report)?;
-    add_overload(&mut report, &writes, &periods);
+    let run_overload = async {
+        let Some(clients) = &overload_clients else { return Ok(Vec::new()) };
+        Ok(clients
+            .run_periods(kind, &options.overload_rates, start..start + duration, policy)
+            .await)
+    };
+    let mut report = Report::default();
+    let control_measurement = async {
+        tokio::time::sleep_until(start.into()).await;
+        if let Some(core_count) = options.committer_cores {
+            cluster.isolate_servers(&[find_committer(cluster).await?], core_count.get())?;
+        }
+        let counters = (Meter::start(cluster).await, count_epochs(cluster).await);
+        eprintln!("measuring");
+        let faults = options.failover.inject_faults(cluster, start + duration, &mut report).await?;
+        anyhow::Ok((counters, faults))
+    };
+    let ((all_writes, all_reads), periods, ((meter, epoch_count), faults)) =
+        tokio::try_join!(run_load, run_overload, control_measurement)?;
+
+    let writes = &all_writes[count_scheduled_before(&all_writes, start)..];
+    let reads = &all_reads[count_scheduled_before(&all_reads, start)..];
+    let commit_count = (periods.iter().flat_map(|period| &period.writes).chain(&all_writes))
+        .filter(|write| matches!(write.result.outcome, WriteOutcome::Committed(_)))
+        .filter(|write| write.get_completion_time() >= start)
+        .count();
+    add_writes(&mut report, "commit", writes);
+    add_timeline(&mut report, &all_writes, options.timeline_window);
+    report.add_stream("read", reads);
+    options.failover.report_requests(cluster, &faults, writes, reads, &mut report)?;
+    add_overload(&mut report, writes, &periods);
+    meter.finish(cluster, "commit", commit_count, &mut report).await;
     if fault.is_none() {
-        report.add_number("committer_changes", count_epochs(session.cluster()).await - epoch_count);
+        report.add_number("committer_changes", count_epochs(cluster).await - epoch_count);
     }
-    meter.finish(session.cluster(), "commit", commit_count, &mut report).await;
     session.finish(report).await
 }

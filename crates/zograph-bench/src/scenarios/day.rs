@@ -9,7 +9,7 @@ use serde_json::json;
 use super::branches::{create_written_forks, measure_merge};
 use super::bulk::add_loads;
 use super::{
-    DEFAULT_WARM_UP, UNLIMITED_DURATION, add_writes, parse_rate, parse_resend_delay, parse_seconds,
+    DEFAULT_WARM_UP, UNLIMITED_DURATION, add_writes, parse_interval, parse_rate, parse_seconds,
     warm_up,
 };
 use crate::api::RetryPolicy;
@@ -49,7 +49,7 @@ pub(crate) struct DayOptions {
     #[arg(long, default_value_t = 0.05)]
     committer_share: f64,
     /// Seconds without a response until a request also goes to another server.
-    #[arg(long, default_value = "2", value_parser = parse_resend_delay)]
+    #[arg(long, default_value = "2", value_parser = parse_interval)]
     resend_delay: Duration,
     /// Features that the history checker leaves out; comma-separated.
     #[arg(long, value_enum, value_delimiter = ',', default_value = "loads,maintenance")]

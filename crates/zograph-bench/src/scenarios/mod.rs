@@ -11,9 +11,11 @@ mod failover;
 pub(crate) mod naive;
 pub(crate) mod neighbours;
 mod overload;
+pub(crate) mod populate;
 pub(crate) mod read_mix;
 pub(crate) mod reads;
 mod takeovers;
+mod timeline;
 
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -42,10 +44,10 @@ pub(crate) fn parse_seconds(text: &str) -> Result<Duration> {
     Ok(Duration::from_secs_f64(seconds))
 }
 
-fn parse_resend_delay(text: &str) -> Result<Duration> {
-    let delay = parse_seconds(text)?;
-    ensure!(delay >= Duration::from_millis(100), "the resend delay must be at least 0.1 seconds");
-    Ok(delay)
+fn parse_interval(text: &str) -> Result<Duration> {
+    let interval = parse_seconds(text)?;
+    ensure!(interval >= Duration::from_millis(100), "the interval must be at least 0.1 seconds");
+    Ok(interval)
 }
 
 /// Waits until `lead_time` before `start_time`, if there is one.
@@ -116,5 +118,14 @@ fn add_writes(report: &mut Report, name: &str, writes: &[Sample<WriteResult>]) {
         format!("{name}_resends"),
         attempts().map(|attempts| u64::from(attempts.count - 1)).sum::<u64>(),
     );
-    report.add_headlines(&["commit_worst_minute_p99_ms", "commit_failures", "commit_refusals"]);
+    let conflict_count = writes.iter().filter(|write| write.result.is_conflict()).count();
+    if conflict_count > 0 {
+        report.add(format!("{name}_conflicts"), conflict_count);
+    }
+    report.add_headlines(&[
+        "commit_conflicts",
+        "commit_worst_minute_p99_ms",
+        "commit_failures",
+        "commit_refusals",
+    ]);
 }

@@ -2,19 +2,19 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
+use super::timeline::find_last_abnormal_time;
 use crate::api::{Api, RetryPolicy};
 use crate::open_loop::Sample;
 use crate::report::Report;
 use crate::session::{Session, WriteResult, count_refused};
 use crate::statistics::{
-    Distribution, Outcome, count_scheduled_before, find_longest_stall, select_scheduled,
-    split_windows, to_ms,
+    Distribution, Outcome, count_scheduled_before, find_longest_stall, select_scheduled, to_ms,
 };
 use crate::workload::WriteKind;
 
@@ -113,13 +113,4 @@ impl Period {
         let longest_stall = find_longest_stall(concurrent_writes);
         report.add_number(format!("{name}_longest_stall_ms"), to_ms(longest_stall));
     }
-}
-
-/// A second is normal if it has no refusal and at most 1.5 times the `normal_median` latency.
-fn find_last_abnormal_time(writes: &[Sample<WriteResult>], normal_median: f64) -> Option<Instant> {
-    let abnormal_seconds = split_windows(writes, Duration::from_secs(1)).filter(|second| {
-        Distribution::from_samples(second).get_percentile(50.0) > 1.5 * normal_median
-            || count_refused(second) > 0
-    });
-    abnormal_seconds.flatten().last().map(|write| write.scheduled)
 }

@@ -2,17 +2,17 @@
 
 mod read_back;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{Hash, Hasher};
 
 use anyhow::Result;
 
 use crate::api::{Api, LogEntry};
-use crate::dataset::JsonRow;
+use crate::dataset::{Group, JsonRow};
 use crate::model::Model;
 use crate::report::Report;
 use crate::session::{PAGE_SIZE, ReadRecord, WriteOutcome};
-use crate::workload::{Workload, Write};
+use crate::workload::{Change, Workload, Write};
 
 /// What the clients of a benchmark were told.
 #[derive(Default)]
@@ -66,7 +66,7 @@ fn replay_log<'a>(
                 .push(format!(
                     "lost write: {write_id} was acknowledged at {version}, the log has {logged:?}"
                 )),
-            (WriteOutcome::Refused, Some(version)) => {
+            (WriteOutcome::Refused | WriteOutcome::Conflict { .. }, Some(version)) => {
                 violations.push(format!("refused write: {write_id} is in the log at {version}"));
             }
             // Reading these groups back shows that a write outside the log left no row.
@@ -81,9 +81,19 @@ fn replay_log<'a>(
     reads.sort_unstable_by_key(|read| (read.version, read.group));
     let mut remaining_reads =
         reads.chunk_by(|a, b| (a.version, a.group) == (b.version, b.group)).peekable();
+    let mut generations = BTreeSet::new();
     for entry in log {
         if let Some(write) = Write::parse_id(&entry.write_id) {
-            workload.generate_changes(write).iter().for_each(|change| model.apply_change(change));
+            for change in workload.generate_changes(write) {
+                if model.is_failed_guard(&change) {
+                    violations
+                        .push(format!("invalid commit: the guard of {} failed", entry.write_id));
+                }
+                if let Change::RequireRevisionBelow(file, generation) = change {
+                    generations.insert((file, generation));
+                }
+                model.apply_change(&change);
+            }
         }
         while let Some(equal_reads) =
             remaining_reads.next_if(|reads| reads[0].version <= entry.version)
@@ -100,7 +110,25 @@ fn replay_log<'a>(
         violations
             .push(format!("unknown version: a read saw {}, beyond the log", reads[0].version));
     }
+    violations.extend(find_false_conflicts(workload, writes, &generations));
     model
+}
+
+/// A conflict needs a commit of the same file that was sent between the request and its response.
+/// `generations` has the file and the generation of each indexer commit in the log.
+fn find_false_conflicts(
+    workload: &Workload,
+    writes: &[(Write, WriteOutcome)],
+    generations: &BTreeSet<(Group, i64)>,
+) -> impl Iterator<Item = String> {
+    writes.iter().filter_map(|&(write, outcome)| {
+        let WriteOutcome::Conflict { response_generation } = outcome else { return None };
+        let file = workload.generate_changes(write)[0].get_group();
+        let next_commit = generations.range((file, write.generation)..).next();
+        next_commit
+            .is_none_or(|commit| *commit > (file, response_generation))
+            .then(|| format!("false conflict: no commit supersedes {}", write.format_id()))
+    })
 }
 
 /// Reads the log of `main`, checks all observations, and reads back up to about `row_limit` rows.
@@ -127,8 +155,8 @@ mod tests {
     use crate::workload::WriteKind;
 
     const WRITES: [Write; 2] = [
-        Write { kind: WriteKind::Small, seed: 1 << 40 },
-        Write { kind: WriteKind::Small, seed: 2 << 40 },
+        Write { kind: WriteKind::Small, seed: 1 << 40, generation: 0 },
+        Write { kind: WriteKind::Small, seed: 2 << 40, generation: 0 },
     ];
 
     /// Replays a correct history of two writes and one read after `damage` has changed it.
@@ -159,6 +187,36 @@ mod tests {
     #[test]
     fn correct_history_has_no_violation() {
         assert_eq!(find_violations(|_, _| {}), Vec::<String>::new());
+    }
+
+    #[test]
+    fn guards_and_conflicts_are_checked_against_generations() {
+        // Equal seeds select the same file.
+        let create_write = |offset| Write {
+            kind: WriteKind::Indexer,
+            seed: 1,
+            generation: (1_i64 << 50) + offset,
+        };
+        let (older, newer) = (create_write(0_i64), create_write(10));
+        let append = |log: &mut Vec<LogEntry>, write: Write| {
+            log.push(LogEntry { version: log.len() as u64 + 1, write_id: write.format_id() });
+        };
+        let add_conflict = |response_generation| {
+            move |log: &mut Vec<LogEntry>, observed: &mut Observations| {
+                append(log, newer);
+                observed.writes.push((older, WriteOutcome::Conflict { response_generation }));
+            }
+        };
+        assert_eq!(find_violations(add_conflict(newer.generation)), Vec::<String>::new());
+        assert_detects("false conflict", add_conflict(newer.generation - 1));
+        assert_detects("refused write", |log, observed| {
+            append(log, older);
+            add_conflict(newer.generation)(log, observed);
+        });
+        assert_detects("invalid commit", |log, _| {
+            append(log, newer);
+            append(log, older);
+        });
     }
 
     #[test]

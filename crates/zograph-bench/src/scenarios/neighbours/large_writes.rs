@@ -70,8 +70,7 @@ pub(super) async fn run_heavy_tail(phase: &Phase) -> Result<()> {
     let commit_rows = move |seed: u64| {
         let quantile: f64 = SmallRng::seed_from_u64(!seed).random();
         let row_count = (10.0 / quantile).min(max_row_count) as u32;
-        let (session, write) =
-            (session.clone(), Write { kind: WriteKind::Load { row_count }, seed });
+        let (session, write) = (session.clone(), Write::new(WriteKind::Load { row_count }, seed));
         async move { session.send_write(write, RetryPolicy::default()).await }
     };
     phase.add_writes(phase.measure(run_open_loop(schedule, commit_rows)).await);

@@ -1,5 +1,9 @@
 //! The writes of the benchmarks. A write ID determines its changes, so the log can be replayed.
 
+mod indexer;
+
+use std::time::UNIX_EPOCH;
+
 use anyhow::Result;
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -13,6 +17,9 @@ use crate::dataset::{Dataset, Group, JsonRow, Key, Member, TableIndex};
 pub(crate) enum WriteKind {
     /// 10 rows in 3 tables: a file, 3 symbols and 6 references, with Zipf keys.
     Small,
+    /// A guard on a file, its symbols with an indexed name, replaced edges and a shared counter:
+    /// 20 rows on average, with a heavy tail.
+    Indexer,
     /// Adds 1 to a column of the same row every time.
     Increment,
     /// Replaces the rows of one file: 2,000 rows in 8 tables.
@@ -38,10 +45,15 @@ pub(crate) enum WriteKind {
 pub(crate) struct Write {
     pub kind: WriteKind,
     pub seed: u64,
+    /// For an indexer commit, `read_generation` at its creation; otherwise 0.
+    pub generation: i64,
 }
 
 pub(crate) enum Change {
+    /// A precondition of the commit, which changes nothing.
+    RequireRevisionBelow(Group, i64),
     Upsert(Group, Member),
+    InsertIfAbsent(Group, Member),
     Increment(Group),
     DeleteNode(Group),
     ReplaceEdges(Group, Vec<Member>),
@@ -51,6 +63,7 @@ pub(crate) enum Change {
 #[serde(tag = "op", rename_all = "snake_case")]
 enum Mutation {
     Upsert { table: &'static str, row: JsonRow },
+    InsertIfAbsent { table: &'static str, row: JsonRow },
     Update { table: &'static str, key: JsonRow, set: Value, increment: Value },
     Delete { table: &'static str, key: JsonRow, detach: bool },
     ReplaceEdges { table: &'static str, from: Key, rows: Vec<JsonRow> },
@@ -60,11 +73,22 @@ enum Mutation {
 const CHURN_ROW_COUNT: u32 = 10_000;
 pub(crate) const CHURN_TABLE: &str = "ConfigKey";
 
+/// Returns the current generation of indexer commits: the Unix time in microseconds.
+pub(crate) fn read_generation() -> i64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
+}
+
 impl Write {
+    pub(crate) fn new(kind: WriteKind, seed: u64) -> Self {
+        let generation = if kind == WriteKind::Indexer { read_generation() } else { 0 };
+        Self { kind, seed, generation }
+    }
+
     /// The random part comes first, because real write IDs are not sequential.
     pub(crate) fn format_id(self) -> String {
         let kind = match self.kind {
             WriteKind::Small => "small",
+            WriteKind::Indexer => &format!("indexer-{}", self.generation),
             WriteKind::Increment => "increment",
             WriteKind::ReplaceFile => "file",
             WriteKind::Churn => "churn",
@@ -78,7 +102,9 @@ impl Write {
 
     pub(crate) fn parse_id(write_id: &str) -> Option<Self> {
         let (seed, kind) = write_id.split_once('-').filter(|(seed, _)| seed.len() == 16)?;
+        let (kind, generation) = kind.split_once('-').unwrap_or((kind, "0"));
         let kind = match kind {
+            "indexer" => WriteKind::Indexer,
             "small" => WriteKind::Small,
             "increment" => WriteKind::Increment,
             "file" => WriteKind::ReplaceFile,
@@ -88,14 +114,17 @@ impl Write {
             "scatter" => WriteKind::Scatter,
             row_count => WriteKind::Load { row_count: row_count.parse().ok()? },
         };
-        Some(Self { kind, seed: u64::from_str_radix(seed, 16).ok()? })
+        let seed = u64::from_str_radix(seed, 16).ok()?;
+        Some(Self { kind, seed, generation: generation.parse().ok()? })
     }
 }
 
 impl Change {
     pub(crate) fn get_group(&self) -> Group {
         match *self {
-            Self::Upsert(group, _)
+            Self::RequireRevisionBelow(group, _)
+            | Self::Upsert(group, _)
+            | Self::InsertIfAbsent(group, _)
             | Self::Increment(group)
             | Self::DeleteNode(group)
             | Self::ReplaceEdges(group, _) => group,
@@ -110,6 +139,7 @@ pub(crate) struct Workload {
     pub symbol: TableIndex,
     pub references: TableIndex,
     calls: TableIndex,
+    imports: TableIndex,
     parameter: TableIndex,
     team: TableIndex,
     note: TableIndex,
@@ -127,6 +157,7 @@ impl Workload {
             symbol: find("Symbol")?,
             references: find("References")?,
             calls: find("Calls")?,
+            imports: find("Imports")?,
             parameter: find("Parameter")?,
             team: find("Team")?,
             note: find("AgentNote")?,
@@ -165,9 +196,8 @@ impl Workload {
                     Change::Upsert(group, Member { target, ordinal, value })
                 }));
             }
-            WriteKind::Increment => {
-                changes.push(Change::Increment(Group { table: self.team, index: 0 }));
-            }
+            WriteKind::Indexer => return self.generate_indexer_changes(write.generation, random),
+            WriteKind::Increment => changes.push(Change::Increment(self.get_counter())),
             WriteKind::ReplaceFile => {
                 let file = dataset.sample_popular(self.file, random);
                 changes.push(upsert_node(file));
@@ -220,6 +250,11 @@ impl Workload {
         changes
     }
 
+    /// Returns the row that all increments share.
+    fn get_counter(&self) -> Group {
+        Group { table: self.team, index: 0 }
+    }
+
     /// Returns a group beyond the initial rows of `table`.
     fn get_new_group(&self, table: TableIndex, offset: u32) -> Group {
         Group { table, index: self.dataset.count_groups(table) + offset }
@@ -254,20 +289,37 @@ impl Workload {
         struct Request<'a> {
             branch: &'a str,
             write_id: &'a str,
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            preconditions: Vec<Value>,
             mutations: Vec<Mutation>,
         }
-        let mutations = changes.iter().map(|change| self.build_mutation(change)).collect();
+        let preconditions = changes.iter().filter_map(|change| self.build_guard(change)).collect();
+        let mutations = changes.iter().filter_map(|change| self.build_mutation(change)).collect();
         let mut body = Vec::with_capacity(3072);
         // Writing to a vector cannot fail, and every map key is a string.
-        let _ = serde_json::to_writer(&mut body, &Request { branch, write_id, mutations });
+        let _ = serde_json::to_writer(
+            &mut body,
+            &Request { branch, write_id, preconditions, mutations },
+        );
         body.into()
     }
 
-    fn build_mutation(&self, change: &Change) -> Mutation {
+    fn build_guard(&self, change: &Change) -> Option<Value> {
+        let Change::RequireRevisionBelow(group, revision) = *change else { return None };
+        let (table, key) =
+            (self.dataset.get_table(group.table).name, self.dataset.build_key(group));
+        Some(json!({"table": table, "key": {"key": key}, "less_than": {"revision": revision}}))
+    }
+
+    fn build_mutation(&self, change: &Change) -> Option<Mutation> {
         let (dataset, group) = (&self.dataset, change.get_group());
         let table = dataset.get_table(group.table).name;
         let build_key = || JsonRow { key: Some(dataset.build_key(group)), ..JsonRow::default() };
-        match change {
+        Some(match change {
+            Change::RequireRevisionBelow(..) => return None,
+            Change::InsertIfAbsent(_, member) => {
+                Mutation::InsertIfAbsent { table, row: dataset.build_row(group, *member) }
+            }
             Change::Upsert(_, member) => {
                 Mutation::Upsert { table, row: dataset.build_row(group, *member) }
             }
@@ -282,7 +334,7 @@ impl Workload {
                 let rows = members.iter().map(build_row).collect();
                 Mutation::ReplaceEdges { table, from: dataset.build_key(group), rows }
             }
-        }
+        })
     }
 }
 
@@ -292,17 +344,22 @@ mod tests {
 
     use super::*;
 
-    fn count_rows_and_tables(kind: WriteKind) -> (usize, usize) {
-        let workload = Workload::new(Dataset::new(0.01, 1).unwrap()).unwrap();
-        let write = Write { kind, seed: 42 };
-        assert_eq!(Write::parse_id(&write.format_id()), Some(write));
-        let changes = workload.generate_changes(write);
-        let count_rows = |change: &Change| match change {
+    pub(super) fn count_rows(changes: &[Change]) -> usize {
+        let row_counts = changes.iter().map(|change| match change {
+            Change::RequireRevisionBelow(..) => 0,
             Change::ReplaceEdges(_, members) => members.len(),
             _ => 1,
-        };
+        });
+        row_counts.sum()
+    }
+
+    fn count_rows_and_tables(kind: WriteKind) -> (usize, usize) {
+        let workload = Workload::new(Dataset::new(0.01, 1).unwrap()).unwrap();
+        let write = Write::new(kind, 42);
+        assert_eq!(Write::parse_id(&write.format_id()), Some(write));
+        let changes = workload.generate_changes(write);
         let tables: HashSet<_> = changes.iter().map(|change| change.get_group().table).collect();
-        (changes.iter().map(count_rows).sum(), tables.len())
+        (count_rows(&changes), tables.len())
     }
 
     #[test]

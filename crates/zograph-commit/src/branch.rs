@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::{Runtime, Store, decode_object};
+use zograph_store::{Runtime, Store, boxed_future, decode_object};
 use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
@@ -90,6 +90,7 @@ impl Branch {
     }
 
     /// Like [`write`](Self::write), for a caller that acts on the difference between the errors.
+    #[boxed_future]
     pub async fn send_write(&self, write: Write) -> Result<Receipt, WriteError> {
         write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
@@ -101,6 +102,7 @@ impl Branch {
     /// Returns the version committed under `write_id`, or makes sure that there will never be one.
     ///
     /// It waits for a job that holds the ID, unless `cancel` is set, which aborts the job.
+    #[boxed_future]
     pub async fn resolve_write(&self, write_id: &str, cancel: bool) -> Result<Option<u64>> {
         validate_write_id(write_id)?;
         let message = format!("the status of write {write_id:?} was not decided in time");
@@ -119,6 +121,7 @@ impl Branch {
     }
 
     /// Returns the decision on `write_id` so far, without fencing it.
+    #[boxed_future]
     pub async fn find_write(&self, write_id: &str) -> Result<Option<WriteRecord>> {
         self.read_system_trees(|snapshot| async move {
             snapshot.get_row(WRITE_ID_TREE, write_id.as_bytes()).await
@@ -219,6 +222,7 @@ impl Branch {
 
     /// Returns up to `limit` log entries below `before_version`, newest first. The log continues
     /// across deletion and re-creation of the name.
+    #[boxed_future]
     pub async fn read_log(
         &self,
         before_version: Option<u64>,
@@ -237,6 +241,7 @@ impl Branch {
     }
 
     /// Like [`create_namer`](Self::create_namer), and faster if the name has never been used.
+    #[boxed_future]
     pub async fn create_first_namer(&self) -> Result<FileNamer> {
         let sequence =
             self.0.heads.read_unused_head().await?.map_or(0, |it| it.head.get_file_sequence());
@@ -254,6 +259,7 @@ impl Branch {
 
     /// Returns once a checkpoint holds every commit acknowledged before this call, or with the
     /// error that keeps the committer from storing it.
+    #[boxed_future]
     pub async fn checkpoint(&self) -> Result<()> {
         let (start, mut first_position) = (Instant::now(), None);
         loop {
@@ -363,6 +369,7 @@ impl Branch {
 
     /// Takes the committer role if it is vacant, and creates the head if there is none, so that a
     /// write that is still being prepared need not wait for that.
+    #[boxed_future]
     pub async fn claim_role(&self) -> Result<()> {
         if self.is_in_backup() && self.0.heads.get_known_head()?.is_some() {
             // The write may be a replay, which needs no committer.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::task::unconstrained;
 use tokio::time::sleep;
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
 
 use crate::committer::{create_tombstone_policy, get_max_version};
@@ -123,6 +123,7 @@ impl RunTotals {
 impl Branch {
     /// Opens the job of a compaction. If another job has claimed one of the trees, the compaction
     /// will wait for it rather than disturb it.
+    #[boxed_future]
     pub async fn start_compaction(&self, options: CompactionOptions) -> Result<Compaction> {
         let (job, has_claim) = match self.claim_trees(&options.claim).await? {
             Some(job) => (job, true),
@@ -147,6 +148,7 @@ impl Compaction {
     }
 
     /// Rewrites the trees. Units that are published stay so if it fails or is dropped.
+    #[boxed_future]
     pub async fn rewrite_trees(&self) -> Result<CompactionReport> {
         if self.has_claim {
             return self.rewrite_claimed_trees(&self.job).await;

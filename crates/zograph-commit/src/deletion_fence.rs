@@ -3,12 +3,15 @@
 //! The *deletion fence* of a branch name is a number that only increases. A deletion that states
 //! the fence it has read is refused if the fence has been raised since.
 
+use zograph_store::boxed_future;
+
 use crate::format::SETTING_TREE;
 use crate::operations::{DELETION_FENCE_KEY, MaintenanceOperation, Request};
 use crate::{Branch, Error, ErrorCode, Result, Transaction};
 
 impl Branch {
     /// Returns the latest deletion fence.
+    #[boxed_future]
     pub async fn read_deletion_fence(&self) -> Result<u64> {
         self.read_system_trees(|snapshot| async move {
             Ok(snapshot.get_row(SETTING_TREE, &DELETION_FENCE_KEY).await?.unwrap_or_default())
@@ -24,6 +27,7 @@ impl Branch {
 
 impl Transaction {
     /// Fails with `Conflict` unless the deletion fence is `expected_fence`.
+    #[boxed_future]
     pub async fn check_deletion_fence(&self, expected_fence: u64) -> Result<()> {
         let fence = self.get_row(SETTING_TREE, &DELETION_FENCE_KEY).await?.unwrap_or(0);
         if fence == expected_fence {

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TreeId};
 
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, decode_row};
@@ -82,6 +82,7 @@ impl Job {
 
     /// Returns the position at which the first job with `write_id` was opened, if that is an earlier
     /// job whose failure makes a client resend its request.
+    #[boxed_future]
     pub async fn find_first_attempt_position(&self, write_id: &str) -> Result<Option<u64>> {
         let own_key = encode_write_id_key(&self.id().encode_key());
         let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
@@ -103,6 +104,7 @@ impl Job {
     }
 
     /// Resolves when a heartbeat finds that the job is no longer open, so that work can stop.
+    #[boxed_future]
     pub async fn wait_for_abort(&self) -> Error {
         let mut ending = self.ending.clone();
         let error = ending.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
@@ -170,6 +172,7 @@ impl Job {
     }
 
     /// Publishes a rewrite of claimed runs, and leaves the job open.
+    #[boxed_future]
     pub async fn publish_rewrite(&self, rewrite: Rewrite) -> Result<()> {
         let operation =
             MaintenanceOperation::Rewrite { rewrite, writer: RewriteWriter::Job(self.id()) };
@@ -198,6 +201,7 @@ impl Job {
 
 impl Branch {
     /// Registers a job in the head.
+    #[boxed_future]
     pub async fn open_job(&self, request: JobRequest) -> Result<JobStart> {
         check_length("the job's kind", request.kind.len(), MAX_KIND_BYTES)?;
         request.write_id.as_deref().map(validate_write_id).transpose()?;
@@ -212,6 +216,7 @@ impl Branch {
     }
 
     /// Returns the status of a job, after aborting it if it has missed its heartbeats.
+    #[boxed_future]
     pub async fn get_job(&self, id: JobId) -> Result<JobStatus> {
         let stored = self.0.peers.read_shared_head().await?;
         if let Some(job) = stored.as_ref().and_then(|stored| stored.head.state.control.find_job(id))
@@ -237,6 +242,7 @@ impl Branch {
     }
 
     /// Lists the running jobs, after aborting those that have missed their heartbeats.
+    #[boxed_future]
     pub async fn list_running_jobs(&self) -> Result<Vec<(JobId, JobStatus)>> {
         let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
         let statuses = stored.head.state.control.jobs.iter().map(|job| async move {
@@ -251,6 +257,7 @@ impl Branch {
     }
 
     /// Opens a job that makes no commit, and so cannot be committed already.
+    #[boxed_future]
     pub async fn open_maintenance_job(&self, request: JobRequest) -> Result<Job> {
         match self.open_job(request).await? {
             JobStart::Opened(job) => Ok(job),
@@ -262,6 +269,7 @@ impl Branch {
 
     /// Aborts a job unless it has ended, and then fences its write ID. It is a `Conflict` if the job
     /// is a backup that has begun to publish.
+    #[boxed_future]
     pub async fn abort_job(&self, id: JobId) -> Result<()> {
         if self.0.scope.context.identity.get_database_id().is_none() {
             // The first head tells whether the database is a backup.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
+use zograph_store::boxed_future;
 
 use crate::heads::read_head_once;
 use crate::identity::publication::Completion;
@@ -60,6 +61,7 @@ pub struct BranchPage {
 impl Node {
     /// Lists up to `limit` names that have had a head, in key order. They include deleted branches,
     /// and those whose head is lost.
+    #[boxed_future]
     pub async fn list_branch_names(
         &self,
         after: Option<&str>,
@@ -72,6 +74,7 @@ impl Node {
 
     /// Fails if the store no longer holds this process's database, or has lost the head of any
     /// branch. What such a branch needs of the others is unknown.
+    #[boxed_future]
     pub async fn check_heads_exist(&self) -> Result<()> {
         let names = self.list_names_with_losses(None, usize::MAX).await?;
         match names.into_iter().find_map(|(_, loss)| loss) {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fmt::Write as _;
 
-use zograph_store::Store;
+use zograph_store::{Store, boxed_future};
 use zograph_table::OwnerId;
 
 use crate::format::Epoch;
@@ -134,6 +134,7 @@ pub(crate) fn format_intent_prefix(owner: OwnerId) -> String {
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 
 /// Lists up to `limit` names that have an object under `prefix`, in key order.
+#[boxed_future]
 pub(crate) async fn list_names(
     store: &Store,
     prefix: &str,

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
-use zograph_store::Store;
+use zograph_store::{Store, boxed_future};
 use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
 use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
@@ -147,6 +147,7 @@ impl Node {
     }
 
     /// Answers a message that a peer's [`Transport`] sent.
+    #[boxed_future]
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
         let create_read = |payload| Some(self.read_handler.get()?(self.clone(), payload));
@@ -174,6 +175,7 @@ impl Node {
 
     /// Makes later snapshots of every recently used branch refer to the latest files of their
     /// versions.
+    #[boxed_future]
     pub async fn refresh_snapshots(&self) -> Result<()> {
         let is_recent = |entry: &&(Branch, Instant)| entry.1.elapsed() < REQUEST_TIMEOUT;
         let recent: Vec<_> =
@@ -184,6 +186,7 @@ impl Node {
 
     /// In a process without an address, waits for the merges that its own writes have made due,
     /// which [`shut_down`](Self::shut_down) abandons if they are large.
+    #[boxed_future]
     pub async fn finish_own_merges(&self) {
         if self.context.options.address.is_none() {
             let branches = self.list_open_branches();
@@ -195,6 +198,7 @@ impl Node {
 
     /// Finishes the accepted requests and gives up every committer role, so that other processes
     /// need not wait for a timeout. Later writes only succeed through another committer.
+    #[boxed_future]
     pub async fn shut_down(&self) {
         self.context.is_shut_down.store(true, Ordering::SeqCst);
         join_all(self.list_open_branches().iter().map(|branch| branch.0.router.release_role()))

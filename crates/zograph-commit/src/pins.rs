@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use zograph_store::boxed_future;
 
 use crate::format::{Pin, PinHolder, decode_row};
 use crate::operations::{Change, PinOperation, Request, check_length, create_missing_pin_error};
@@ -19,6 +20,7 @@ impl Branch {
     ///
     /// `retention` counts from now on the store's clock; without it the pin never expires. An `id`
     /// that is in use is a `Conflict`, unless that pin has `version`.
+    #[boxed_future]
     pub async fn create_pin(
         &self,
         change_id: &ChangeId,
@@ -98,6 +100,7 @@ impl Branch {
     }
 
     /// Makes the pin `id` last at least `retention` from now.
+    #[boxed_future]
     pub async fn renew_pin(
         &self,
         change_id: &ChangeId,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 
 use crate::format::{Bounds, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
@@ -52,6 +52,7 @@ impl Branch {
     }
 
     /// Returns the latest version whose commit time is at most `time_ms`.
+    #[boxed_future]
     pub async fn find_version_at(&self, time_ms: u64) -> Result<u64> {
         let search = |snapshot: Snapshot| async move {
             // Commit times never decrease. The answer is in `low..=high`.
@@ -94,6 +95,7 @@ impl Node {
     /// also the default of every other branch. Once this returns, no collector applies an earlier one.
     ///
     /// Returns the retention and [`Bounds::min_version`] at the time of the change, also in a replay.
+    #[boxed_future]
     pub async fn set_retention(
         &self,
         change_id: &ChangeId,

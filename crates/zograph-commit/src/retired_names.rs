@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::TryStreamExt;
-use zograph_store::{ObjectInfo, Store, StoreError, encode_object};
+use zograph_store::{ObjectInfo, Store, StoreError, boxed_future, encode_object};
 use zograph_table::OwnerId;
 
 use crate::identity::publication::read_optional_object;
@@ -71,6 +71,7 @@ pub(crate) async fn mark_lost_heads(store: &Store) -> Result<()> {
 }
 
 /// Returns the owners that [`mark_lost_heads`] has marked, unless their heads have been put back.
+#[boxed_future]
 pub(crate) async fn list_lost_owners(store: &Store) -> Result<Vec<OwnerId>> {
     let markers = store.list(LOST_HEAD_PREFIX).await?;
     if markers.is_empty() {

@@ -3,7 +3,7 @@
 //! A loopback server is open while the database has never had a token, so a missing object must not
 //! be taken for that.
 
-use zograph_store::{Object, StoreError, encode_object, read_format_version};
+use zograph_store::{Object, StoreError, boxed_future, encode_object, read_format_version};
 
 use crate::identity::publication::{
     PendingObjects, complete_publication, read_optional_object, read_publication, read_state,
@@ -19,6 +19,7 @@ const MARKER_KEY: &str = "has-tokens";
 impl Node {
     /// Returns the object `access/tokens`, or `None` if the database has never had a token, and whether
     /// the marker is known to exist. If the object is lost or fails its checksum, the error is `Damaged`.
+    #[boxed_future]
     pub async fn read_tokens_object(&self) -> Result<(Option<Object>, bool)> {
         let store = self.store();
         let read_object = |pending: PendingObjects| async move {
@@ -51,6 +52,7 @@ impl Node {
 
     /// Stores the tokens of a killed backup, which readers take from its parts. It must precede a
     /// change of the tokens.
+    #[boxed_future]
     pub async fn store_pending_tokens(&self) -> Result<()> {
         if self.may_be_copy() {
             complete_publication(self.store()).await?;

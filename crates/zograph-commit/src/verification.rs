@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, RunVerifier, ScanOptions};
 
 use crate::collection::{RetainedRange, Roots, retry_while_changing};
@@ -30,6 +30,7 @@ pub struct VerificationReport {
 
 impl Node {
     /// Fails with `Damaged` if a head that was lost in format 1 is neither put back nor given up.
+    #[boxed_future]
     pub async fn check_lost_heads(&self) -> Result<()> {
         let Some(&owner) = list_lost_owners(self.store()).await?.first() else { return Ok(()) };
         let reason = "the branch whose name has this hash lost its head before the upgrade; put \
@@ -71,6 +72,7 @@ struct Verifier<'a> {
 impl Branch {
     /// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of this branch.
     /// It writes nothing. With one `runs` for several branches, the files that they share are read once.
+    #[boxed_future]
     pub async fn verify_storage(&self, runs: &RunVerifier) -> Result<VerificationReport> {
         let last_pass = &Mutex::new(VerificationReport::default());
         // An object that is missing is damage only if no collector can have deleted it meanwhile.

@@ -8,7 +8,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, mpsc};
 use zograph_commit::{Error, ErrorCode};
 use zograph_graph::{Graph, Spill, TableId};
-use zograph_store::Runtime;
+use zograph_store::{Runtime, boxed_future};
 
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
@@ -190,6 +190,7 @@ impl Engine {
     }
 
     /// Parses `text`, or finds it in the cache.
+    #[boxed_future]
     pub async fn prepare(&self, text: &str, runtime: &Runtime) -> Result<Arc<Statement>, Error> {
         if let Some(statement) = self.statements.get(text) {
             return Ok(statement);

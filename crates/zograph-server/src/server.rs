@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use zograph::{MemoryBudget, MemoryClass};
 use zograph_commit::ErrorCode;
-use zograph_store::{Store, compute_backoff};
+use zograph_store::{Store, boxed_future, compute_backoff};
 
 use crate::commit_pool::CommitPool;
 use crate::http::admission::MAX_SMALL_REQUEST_BYTES;
@@ -136,6 +136,7 @@ async fn wait_for_database(service: &Service, cause: watch::Sender<String>) -> z
 impl Server {
     /// Binds the listener and opens the database in `store`. While the store is unavailable it
     /// waits without a timeout, and the listener answers 503.
+    #[boxed_future]
     pub async fn bind(store: Store, options: ServerOptions) -> io::Result<Self> {
         let listener = bind_listener(options.listen).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {}: {error}", options.listen))

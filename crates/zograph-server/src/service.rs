@@ -11,7 +11,7 @@ use axum::response::Response;
 use zograph::{Database, ReadRequest};
 use zograph_commit::format::Role;
 use zograph_commit::{Error, MAIN_BRANCH, NodeOptions, Result, Transport};
-use zograph_store::{Store, StoreError};
+use zograph_store::{Store, StoreError, boxed_future};
 
 use crate::access::Authenticator;
 use crate::http::admission::{Admission, Usage};
@@ -99,6 +99,7 @@ pub struct Service {
 impl Service {
     /// Opens the database in `store`, and creates it if the store is empty. A store that ignores
     /// put conditions is refused.
+    #[boxed_future]
     pub async fn open(store: Store, options: ServiceOptions) -> Result<Self> {
         let service = Self::new(store, options);
         service.open_or_create().await?;
@@ -184,6 +185,7 @@ impl Service {
     }
 
     /// Answers `request`, which came from `remote_address` or, if that is `None`, this process.
+    #[boxed_future]
     pub async fn answer_request(
         &self,
         request: Request,

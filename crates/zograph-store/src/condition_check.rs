@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::boxed_future;
 use crate::probe::{PROBE_CONTENT, PROBES_PER_SWEEP};
 use crate::request::{BASE_BACKOFF, BASE_TIMEOUT, MAX_BACKOFF};
 use crate::{ETag, Result, Store, StoreError, SwapOutcome, Task, compute_backoff};
@@ -54,6 +55,7 @@ impl Store {
     /// Fails unless the store enforces both put conditions atomically, and samples its clock.
     ///
     /// It usually takes two round trips. After one success it sends no request.
+    #[boxed_future]
     pub async fn check_put_conditions(&self) -> Result<()> {
         self.shared.condition_check.get_or_try_init(|| self.run_condition_check()).await.copied()
     }

@@ -27,6 +27,13 @@ mod store;
 mod timing;
 mod window;
 
+/// Makes an `async fn` return a boxed `dyn Future`, so that its body and its destructor are
+/// compiled once instead of in every codegen unit that awaits it. Each call then allocates, so
+/// functions that run for each key or row do not use it. See `journal/build-time.md`.
+///
+/// The body becomes an `async move` block. It does not hold an argument, or a field of one, that it
+/// does not name, so a function that must keep a guard alive binds it.
+pub use async_recursion::async_recursion as boxed_future;
 pub use backend::{
     Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize, UnorderedLister,
 };

@@ -6,12 +6,14 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
+use crate::boxed_future;
 use crate::key::check_prefix;
 use crate::store::Shared;
 use crate::{ObjectInfo, Result, Store};
 
 impl Store {
     /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
+    #[boxed_future]
     pub async fn list(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
         self.list_page(prefix, None, usize::MAX).await
     }
@@ -20,6 +22,7 @@ impl Store {
     ///
     /// Fewer than `limit` keys means that no more follow. Where [`Store::scan_unordered`] is
     /// available, every call reads the whole directory of `prefix`.
+    #[boxed_future]
     pub async fn list_page(
         &self,
         prefix: &str,

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use crate::boxed_future;
 use crate::{Backend, DirectoryBackend, Result, Runtime, S3Backend, Store, StoreError};
 
 /// The settings of [`Store::open`].
@@ -18,6 +19,7 @@ impl Store {
     ///
     /// S3 settings come from the `AWS_*` environment variables. A store that ignores put conditions
     /// is refused.
+    #[boxed_future]
     pub async fn open(url: &str, options: &StoreOptions, runtime: Runtime) -> Result<Self> {
         let store = Self::connect(url, options, runtime).await?;
         store.check_put_conditions().await?;
@@ -26,6 +28,7 @@ impl Store {
 
     /// Like [`Store::open`], without the check, so that the caller's first reads can overlap it.
     /// The caller must not write before [`Store::check_put_conditions`] has succeeded.
+    #[boxed_future]
     pub async fn connect(url: &str, options: &StoreOptions, runtime: Runtime) -> Result<Self> {
         let backend: Arc<dyn Backend> = match url.split_once("://") {
             Some(("s3", _)) => {
@@ -50,6 +53,7 @@ impl Store {
     }
 
     /// Wraps `backend`, refuses it if it ignores put conditions, and samples its clock.
+    #[boxed_future]
     pub async fn open_backend(backend: Arc<dyn Backend>, runtime: Runtime) -> Result<Self> {
         let store = Self::new(backend, runtime);
         store.check_put_conditions().await?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 
+use crate::boxed_future;
 use crate::key::is_nonce;
 use crate::{ObjectInfo, Result, Store, StoreError};
 
@@ -22,6 +23,7 @@ impl Store {
     ///
     /// The result is never ahead of the store. It lags by the duration of this call plus the
     /// resolution of the store's timestamps, which is one second on S3.
+    #[boxed_future]
     pub async fn read_clock_ms(&self) -> Result<u64> {
         let (key, put_start) = self.put_probe().await?;
         let result = self.sample_clock(&key, put_start).await;
@@ -30,6 +32,7 @@ impl Store {
     }
 
     /// Returns [`Store::estimate_commit_time_ms`], after a probe if a `Date` has contradicted it.
+    #[boxed_future]
     pub async fn read_commit_time_ms(&self) -> u64 {
         if self.shared.clock.is_contradicted() {
             self.start_clock_probe();
@@ -65,6 +68,7 @@ impl Store {
         Ok((key, put_start))
     }
 
+    #[boxed_future]
     pub(crate) async fn sample_clock(&self, key: &str, put_start: Instant) -> Result<u64> {
         let object = self.get(key).await.map_err(|error| match error {
             StoreError::NotFound { .. } => StoreError::configuration(format!(
@@ -107,6 +111,7 @@ impl Store {
     }
 
     /// Lists the probe objects that no process can still be using at the store's time `now_ms`.
+    #[boxed_future]
     pub async fn list_abandoned_probes(&self, now_ms: u64) -> Result<Vec<ObjectInfo>> {
         let mut probes = self.list(PROBE_PREFIX).await?;
         probes.retain(|probe| {

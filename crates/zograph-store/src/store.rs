@@ -10,6 +10,7 @@ use tokio::sync::{Mutex, OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
+use crate::boxed_future;
 use crate::budget::Budget;
 use crate::clock::StoreClock;
 use crate::key::check_key;
@@ -122,6 +123,7 @@ impl Store {
     }
 
     /// Reads a whole object, with hedging and retries.
+    #[boxed_future]
     pub async fn get(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
@@ -130,6 +132,7 @@ impl Store {
     }
 
     /// Reads a whole object with one request.
+    #[boxed_future]
     pub async fn get_once(&self, key: &str) -> Result<Object> {
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
@@ -144,6 +147,7 @@ impl Store {
     }
 
     /// Reads exactly `range`, with hedging and retries. A shorter object is `Damaged`.
+    #[boxed_future]
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         check_key(key)?;
         if range.is_empty() {
@@ -159,6 +163,7 @@ impl Store {
     /// Writes an object whose `key` is never used for other bytes, with hedging and retries.
     ///
     /// A duplicate request may land after this returns, even after a later delete.
+    #[boxed_future]
     pub async fn put_immutable(&self, key: &str, bytes: Bytes) -> Result<()> {
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
@@ -167,6 +172,7 @@ impl Store {
     }
 
     /// Writes an object with one request. After an error the put may still take effect.
+    #[boxed_future]
     pub async fn put_once(&self, key: &str, bytes: Bytes) -> Result<()> {
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
@@ -174,6 +180,7 @@ impl Store {
     }
 
     /// Like [`Store::put_once`], but returns `false` instead of replacing an object.
+    #[boxed_future]
     pub async fn create_once(&self, key: &str, bytes: Bytes) -> Result<bool> {
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
@@ -194,6 +201,7 @@ impl Store {
 
     /// Sends at most one conditional put: `If-Match: expected`, or `If-None-Match: *` for `None`.
     /// On a store that ignores `If-Match` for a missing key, a get precedes it.
+    #[boxed_future]
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         if let Err(error) = check_key(key) {
             return SwapOutcome::Unknown(error);
@@ -241,6 +249,7 @@ impl Store {
     }
 
     /// Deletes `keys` in batches, not atomically. A missing key is not an error.
+    #[boxed_future]
     pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
         keys.iter().try_for_each(|key| check_key(key))?;
         let Shared { backend, deletes, .. } = &*self.shared;

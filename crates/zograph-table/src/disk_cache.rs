@@ -16,7 +16,7 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use zograph_store::Runtime;
+use zograph_store::{Runtime, boxed_future};
 
 use crate::FileId;
 use crate::format::{Extent, FileSlice};
@@ -88,6 +88,7 @@ impl DiskCache {
     }
 
     /// Returns a slice with all of the ascending `extents`, verified, or `None`.
+    #[boxed_future]
     pub(crate) async fn read_extents(
         &self,
         runtime: &Runtime,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
+use zograph_store::boxed_future;
 
 use crate::memtable::prefetch_entries;
 use crate::{FileNamer, KeyRange, Memtable, Result, Run, TableStore};
@@ -20,6 +21,7 @@ impl TableStore {
     ///
     /// All memtables of up to 8 MiB share one object, so a checkpoint costs one request however
     /// many trees it has. The new blocks are put into the cache.
+    #[boxed_future]
     pub async fn flush(
         &self,
         namer: &FileNamer,

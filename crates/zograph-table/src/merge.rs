@@ -5,6 +5,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_store::boxed_future;
 
 use crate::entry::RowRef;
 use crate::format::{Fragment, FragmentIndex, create_write_error};
@@ -172,6 +173,7 @@ impl TableStore {
     }
 
     /// Like [`split_runs`](Self::split_runs), for the keys in `range`.
+    #[boxed_future]
     pub async fn split_range(
         &self,
         runs: &[Run],
@@ -245,6 +247,7 @@ impl TableStore {
     ///
     /// The result's owner and file sequence are those of `namer`. Each input must therefore be
     /// published already, or have been written under the same `namer`.
+    #[boxed_future]
     pub async fn concatenate_runs(&self, namer: &FileNamer, runs: Vec<Run>) -> Result<Option<Run>> {
         if let [run] = &runs[..]
             && run.lower_bound().is_empty()

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::{TransferWindow, decode_object, encode_object};
+use zograph_store::{TransferWindow, boxed_future, decode_object, encode_object};
 
 use crate::format::{
     Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
@@ -43,6 +43,7 @@ impl TableStore {
     }
 
     /// Like [`list_files`](Self::list_files), with their sizes and checksums.
+    #[boxed_future]
     pub async fn list_stored_files(&self, run: &Run) -> Result<Vec<StoredFile>> {
         let manifest = self.load_manifest(run).await?;
         let fragments = manifest.entries.iter().map(|entry| &entry.fragment);
@@ -57,6 +58,7 @@ impl TableStore {
     }
 
     /// Reads all of `file` from the store, never from the cache, and checks its checksum.
+    #[boxed_future]
     pub async fn read_stored_file(&self, file: &StoredFile) -> Result<Bytes> {
         let StoredFile { id, extent } = *file;
         let bytes = self.store().get_range(&id.to_key(), 0..extent.length).await?;
@@ -102,6 +104,7 @@ impl RunVerifier {
     }
 
     /// Like [`TableStore::verify_run`].
+    #[boxed_future]
     pub async fn verify_run(&self, run: &Run) -> Result<()> {
         match &run.0.manifest {
             ManifestLocation::Inline(manifest) => self.verify_fragments(manifest).await,

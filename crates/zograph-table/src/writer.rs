@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zograph_store::{Task, encode_object};
+use zograph_store::{Task, boxed_future, encode_object};
 
 use crate::cache::CacheFill;
 use crate::entry::RowRef;
@@ -171,6 +171,7 @@ impl TableStore {
     }
 
     /// Makes a run of `entries` with a manifest object; `None` if there are no entries.
+    #[boxed_future]
     pub(crate) async fn write_manifest(
         &self,
         namer: &FileNamer,

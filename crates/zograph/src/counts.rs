@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Transaction, WriteVisibility, format::encode_row};
 use zograph_graph::{Schema, TableSchema, check_existence};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
 
 use crate::RowCounts;
@@ -36,6 +37,7 @@ pub(crate) async fn attach_counts(result: Bytes, transaction: &Transaction) -> R
 }
 
 /// Like [`attach_counts`], where `identical_count` of the written rows are no updates.
+#[boxed_future]
 pub(crate) async fn attach_counts_excluding(
     result: Bytes,
     transaction: &Transaction,

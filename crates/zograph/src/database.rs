@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
-use zograph_store::{Runtime, Store, StoreOptions, Task};
+use zograph_store::{Runtime, Store, StoreOptions, Task, boxed_future};
 
 use crate::response_memory::get_request_memory;
 use crate::{PayloadEvaluator, fork_limiter::ForkLimiter, forwarding};
@@ -29,6 +29,7 @@ type ReadFilter = dyn Fn(&str) -> bool + Send + Sync;
 
 impl Database {
     /// Opens the database at `s3://bucket/prefix` or in a directory, and creates it if needed.
+    #[boxed_future]
     pub async fn open(store_url: &str) -> Result<Self> {
         let store = Store::open(store_url, &StoreOptions::default(), Runtime::system()).await;
         let store = store.map_err(zograph_commit::Error::from_open_failure)?;
@@ -36,6 +37,7 @@ impl Database {
     }
 
     /// Opens the database in `store`, and creates it, with the branch `main`, if needed.
+    #[boxed_future]
     pub async fn from_store(store: Store, options: NodeOptions) -> Result<Self> {
         let database = Self::new(store, options);
         database.create_main().await?;

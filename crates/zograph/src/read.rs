@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use zograph_commit::{Branch, DatabaseId, Error, ErrorCode, Result, Snapshot, format::encode_row};
 use zograph_graph::{Direction, Schema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::{
@@ -204,6 +205,7 @@ async fn read_json_pages(
 
 impl Database {
     /// Runs the reads of `request` on one snapshot.
+    #[boxed_future]
     pub async fn read(&self, request: ReadRequest) -> Result<ReadResponse> {
         let branch = self.get_branch(&request.branch)?;
         let (version, cursors) = self.resolve_read(&request).await?;
@@ -216,6 +218,7 @@ impl Database {
     /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
     ///
     /// If the branch has followers, one of them answers.
+    #[boxed_future]
     pub async fn read_json(&self, request: ReadRequest) -> Result<Bytes> {
         let branch = self.get_branch(&request.branch)?;
         let run_locally = || async {

@@ -9,6 +9,7 @@ use zograph_commit::{
     format::WriteRecord, generate_write_id, validate_write_id,
 };
 use zograph_graph::{Mutation, MutationBatch};
+use zograph_store::boxed_future;
 
 pub(crate) use self::job::{RETRY_INTERVAL, WriteJob};
 use crate::{
@@ -102,6 +103,7 @@ impl CommitRequest {
 
 impl Database {
     /// Applies the mutations of `request` as one commit.
+    #[boxed_future]
     pub async fn commit(&self, mut request: CommitRequest) -> Result<WriteResponse> {
         let branch = std::mem::take(&mut request.branch);
         let (write_id, message) = (request.write_id.take(), request.message.take());
@@ -127,6 +129,7 @@ impl Database {
 
     /// Returns the receipt of a committed write, or `NotFound`. Unlike [`Self::get_write_status`]
     /// it writes nothing, so a write that it does not find may still commit.
+    #[boxed_future]
     pub async fn get_write_receipt(&self, request: WriteReceiptRequest) -> Result<WriteResponse> {
         let WriteReceiptRequest { branch, write_id } = request;
         validate_write_id(&write_id)?;
@@ -159,6 +162,7 @@ impl Database {
     }
 
     /// Commits `payload`, and returns the receipt and the evaluator's result.
+    #[boxed_future]
     pub(crate) async fn submit_write(
         &self,
         options: WriteOptions,

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use axum::body::Body;
 use axum::http::{Request, Response};
 use reqwest::{Certificate, Url};
+use zograph_store::boxed_future;
 
 use super::local::{IfMissing, LocalService};
 
@@ -42,6 +43,7 @@ impl Backend {
 
     /// Returns the response's head and its unread body. The outer error is that of opening the
     /// store, and the inner that of the connection.
+    #[boxed_future]
     pub(super) async fn deliver_request(
         &self,
         request: Request<Body>,

@@ -22,6 +22,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zograph::{Database, Error, ErrorCode, Result};
 use zograph_server::Service;
+use zograph_store::boxed_future;
 
 use self::backend::Backend;
 pub use self::local::IfMissing;
@@ -185,6 +186,7 @@ impl Client {
     }
 
     /// Hands over any committer role that this process holds.
+    #[boxed_future]
     pub async fn close(&self) {
         if let Some(local) = self.get_local_service()
             && let Some(service) = local.get_opened_service()
@@ -255,6 +257,7 @@ impl Client {
 
     /// Sends one request once, for bodies that are not JSON or are streamed. Any status but 2xx is
     /// an error, and a lost reply is `outcome_unknown`.
+    #[boxed_future]
     pub async fn send_stream(
         &self,
         method: Method,

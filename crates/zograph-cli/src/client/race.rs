@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout_at};
+use zograph_store::boxed_future;
 
 use super::retry::{Failure, build_lost_reply, is_transient};
 use super::servers::PROBE_INTERVAL;
@@ -102,6 +103,7 @@ impl Race<'_> {
 
 impl Client {
     /// Returns the body of the first success.
+    #[boxed_future]
     pub(super) async fn race_copies(&self, request: &EncodedRequest) -> Result<Bytes, Failure> {
         let servers = &self.pool.servers;
         let mut silent_servers = Vec::new();

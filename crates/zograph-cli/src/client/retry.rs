@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use zograph::{Error, ErrorCode};
 use zograph_server::{ErrorResponse, TIMEOUT_HEADER, get_status_code, is_timeout_error};
-use zograph_store::{Runtime, compute_backoff};
+use zograph_store::{Runtime, boxed_future, compute_backoff};
 
 use super::outcome::{find_job_id, is_refusal};
 use super::servers::Server;
@@ -107,6 +107,7 @@ impl Server {
 }
 
 impl Client {
+    #[boxed_future]
     pub(super) async fn send_once(
         &self,
         server: &Server,
@@ -151,6 +152,7 @@ impl Client {
     }
 
     /// Sends `request` to `server`, and records a failure that another server might not have.
+    #[boxed_future]
     pub(super) async fn send_copy(
         &self,
         server: &Server,

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::http::Request;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::Runtime;
+use zograph_store::{Runtime, boxed_future};
 
 use super::backend::Backend;
 
@@ -121,6 +121,7 @@ impl ServerPool {
     }
 
     /// Probes the server `index`, and returns once it is frozen while another answers.
+    #[boxed_future]
     pub(super) async fn wait_for_freeze(&self, index: usize) {
         loop {
             sleep(PROBE_INTERVAL).await;

@@ -10,6 +10,7 @@ use zograph::stream::{
 };
 use zograph::{Error, ErrorCode, Result};
 use zograph_server::{ErrorBody, ErrorResponse};
+use zograph_store::boxed_future;
 
 use super::retry::{Failure, is_transient};
 use super::{Client, EncodedRequest};
@@ -104,6 +105,7 @@ impl ResultStream<'_> {
     }
 
     /// Returns the next record. Do not call it after [`Record::End`].
+    #[boxed_future]
     pub async fn read_record(&mut self) -> Result<Record> {
         loop {
             if let Some(record) = self.pending.take() {

@@ -11,6 +11,7 @@ use axum::http::Method;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::process::Command;
 use zograph_emulator::{DEFAULT_BUCKET, Emulator, EmulatorArguments, Profile, Proxy, ProxyOptions};
+use zograph_store::boxed_future;
 
 pub use self::server_process::{ServerProcess, Signal};
 use crate::client::Client;
@@ -125,6 +126,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts the cluster on the current Tokio runtime, and waits until every server listens.
+    #[boxed_future]
     pub async fn start(options: ClusterOptions) -> Result<Self> {
         let proxy_options = ProxyOptions { listen: options.proxy_address, ..Default::default() };
         let proxy = Proxy::start(proxy_options).await?;
@@ -201,6 +203,7 @@ impl Cluster {
     }
 
     /// Ends server `index` with `signal`. The proxy skips it once it refuses connections.
+    #[boxed_future]
     pub async fn stop_server(
         &mut self,
         index: usize,
@@ -214,6 +217,7 @@ impl Cluster {
     }
 
     /// Starts a new server on a new port as server `index`, and kills the old one if it runs.
+    #[boxed_future]
     pub async fn replace_server(&mut self, index: usize) -> Result<()> {
         self.stop_server(index, Signal::KILL).await?;
         self.servers[index] = self.start_server().await?;
@@ -222,6 +226,7 @@ impl Cluster {
     }
 
     /// Returns the index of a server that is the committer of some branch.
+    #[boxed_future]
     pub async fn find_committer(&self) -> Option<usize> {
         for (index, server) in self.servers.iter().enumerate() {
             let count = read_metric(server.get_url(), "zograph_committer_branches").await;
@@ -241,6 +246,7 @@ impl Cluster {
 }
 
 /// Returns the value of `series`, a metric's name with any labels, on the server at `url`.
+#[boxed_future]
 pub async fn read_metric(url: &str, series: &str) -> Result<f64> {
     let client = Client::connect(url, None)?;
     let response = client.send_stream(Method::GET, "/metrics", Body::empty());

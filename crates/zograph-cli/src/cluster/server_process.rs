@@ -10,6 +10,7 @@ use rustix::process::{Pid, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::timeout;
+use zograph_store::boxed_future;
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -25,6 +26,7 @@ pub struct ServerProcess {
 
 impl ServerProcess {
     /// Runs `command`, a `zograph serve`, and waits until it listens.
+    #[boxed_future]
     pub async fn start(mut command: Command) -> Result<Self> {
         // In a group of its own, the server gets no Ctrl-C: its parent stops it before the store.
         command.arg("--exit-on-stdin-close").process_group(0).kill_on_drop(true);
@@ -62,6 +64,7 @@ impl ServerProcess {
     }
 
     /// Sends `signal`, `TERM` for a graceful shutdown or `KILL` for a crash, and waits for the exit.
+    #[boxed_future]
     pub async fn stop(&mut self, signal: Signal) -> Result<ExitStatus> {
         self.send_signal(signal)?;
         self.send_signal(Signal::CONT)?;

@@ -9,6 +9,7 @@ use zograph::{
     ReadRequest, ReadResponse, ReadResult, RowCounts, TableInfo, TableKind, TablesRequest,
     TablesResponse, WriteReceiptRequest, WriteResponse, WriteStatus, WriteStatusRequest,
 };
+use zograph_store::boxed_future;
 
 use super::{
     BranchArgument, Client, Output, Result, SnapshotArguments, Subcommand, WriteArguments,
@@ -92,6 +93,7 @@ pub(super) enum Command {
     },
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
         Command::Commit { file, branch, write, expected_version } => {

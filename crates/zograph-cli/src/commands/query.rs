@@ -14,6 +14,7 @@ use zograph::query::{
     split_statements,
 };
 use zograph::{ColumnType, Runtime};
+use zograph_store::boxed_future;
 
 use self::stream::{ResultFormat, print_stream};
 use super::maintenance::jobs::print_progress;
@@ -80,6 +81,7 @@ fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
     Ok((name.to_owned(), value.into()))
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let Command::Query {
         statements,

@@ -13,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use zograph::{Error, ErrorCode};
 use zograph_commit::NodeOptions;
 use zograph_server::{AnonymousAccess, Limits, Server, ServerOptions, TlsIdentity};
+use zograph_store::boxed_future;
 
 use super::target::StoreArguments;
 use crate::allocator::limit_retained_memory;
@@ -119,6 +120,7 @@ impl ServeArguments {
     }
 }
 
+#[boxed_future]
 pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {

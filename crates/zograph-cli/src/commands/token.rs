@@ -6,6 +6,7 @@ use zograph::{ErrorCode, Runtime, generate_write_id};
 use zograph_server::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList,
 };
+use zograph_store::boxed_future;
 
 use super::maintenance::parse_seconds;
 use super::{Client, Output, Result, Subcommand};
@@ -57,6 +58,7 @@ async fn create_token(client: &Client, mut request: CreateTokenRequest) -> Resul
     Ok(client.send_change(Method::POST, PATH, &request).await?)
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let write_id = Some(generate_write_id(&Runtime::system()));
     match command {

@@ -11,6 +11,7 @@ use clap::value_parser;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use zograph::WriteResponse;
+use zograph_store::boxed_future;
 
 use self::verification::{verify_database, verify_visibility};
 use self::workload::{Edit, FILE_COUNT, SYMBOL_COUNT, build_initial_commit};
@@ -42,6 +43,7 @@ struct Acknowledgement {
     latency: Duration,
 }
 
+#[boxed_future]
 pub(crate) async fn run_demo(arguments: DemoArguments) -> Result<()> {
     let DemoArguments { rate, duration_s, .. } = arguments;
     let server_count = usize::from(arguments.cluster.servers);

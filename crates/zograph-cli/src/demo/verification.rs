@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use zograph::{LogRequest, ReadResponse, Record};
+use zograph_store::boxed_future;
 
 use super::Acknowledgement;
 use super::workload::{Edit, SYMBOL_COUNT};
@@ -45,6 +46,7 @@ async fn scan_table(client: &Client, table: &str) -> Result<Vec<Value>> {
 }
 
 /// Checks the log after `base_version` and the three edited tables against `acknowledgements`.
+#[boxed_future]
 pub(super) async fn verify_database(
     client: &Client,
     base_version: u64,

@@ -7,6 +7,7 @@ use axum::http::Method;
 use rmcp::model::{JsonObject, Tool, ToolAnnotations};
 use serde_json::{Value, json};
 use zograph::{Error, ErrorCode};
+use zograph_store::boxed_future;
 
 use crate::client::Client;
 
@@ -72,6 +73,7 @@ define_tools! {
 }
 
 impl Endpoint {
+    #[boxed_future]
     pub(super) async fn call_endpoint(
         &self,
         client: &Client,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
+use zograph_store::boxed_future;
 
 use super::{MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS};
 use crate::collection::Roots;
@@ -32,6 +33,7 @@ struct Round<'a> {
 }
 
 /// No collector may release the pin of a committed write meanwhile.
+#[boxed_future]
 pub(super) async fn read_cut(node: &Node) -> Result<Cut> {
     let earlier = read_heads(node, &BTreeSet::new()).await?;
     let mut cut = read_heads(node, &BTreeSet::new()).await?;

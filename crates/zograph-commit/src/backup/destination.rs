@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 
 use super::cut::Cut;
 use super::{Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal};
@@ -30,6 +30,7 @@ pub(super) type CopiedCheckpoints = BTreeMap<String, CheckpointRef>;
 
 impl Backup {
     /// Before the first backup, only `main` has a marker, which reserves the database's ID.
+    #[boxed_future]
     pub(super) async fn read_previous_heads(&self, has_backup: bool) -> Result<PreviousHeads> {
         let read_head = |name: BranchName| async move {
             let object = read_optional_object(&self.destination, name.head_key()).await?;
@@ -58,6 +59,7 @@ impl Backup {
     ///
     /// It also fails if the destination has been emptied since `copy_id` was reserved in the marker
     /// of `main`, which no publication writes.
+    #[boxed_future]
     pub(super) async fn check_destination_id(&self) -> Result<()> {
         let main = BranchName::new(MAIN_BRANCH)?;
         let object = read_optional_object(&self.destination, main.head_key()).await?;

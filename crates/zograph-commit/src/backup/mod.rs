@@ -24,7 +24,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::sleep;
-use zograph_store::{ETag, Store, encode_object};
+use zograph_store::{ETag, Store, boxed_future, encode_object};
 
 use crate::collection::{Roots, delete_unreachable_objects};
 use crate::format::{Bounds, DatabaseId, OpenJob};
@@ -128,6 +128,7 @@ impl Node {
     /// Makes `destination` a copy of this database, while writes and maintenance continue. It must
     /// hold no database, or an earlier backup of this one that nothing has written to. That earlier
     /// backup stays valid if this one fails or is killed.
+    #[boxed_future]
     pub async fn back_up(
         &self,
         destination: Store,

@@ -1,6 +1,6 @@
 //! Rewrites the objects that identify a backup, if they are lost or damaged.
 
-use zograph_store::{Store, StoreError, decode_object};
+use zograph_store::{Store, StoreError, boxed_future, decode_object};
 
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
 use crate::format::{DatabaseId, StoredHead};
@@ -23,6 +23,7 @@ pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) ->
 
 impl Backup {
     /// Rewrites the state, unless the heads or the tokens show that the copy has been written to.
+    #[boxed_future]
     pub(super) async fn repair_state(&self) -> Result<()> {
         // In this order, because the state of a first backup precedes its heads.
         if self.read_previous_heads(false).await?.is_empty() {

@@ -1,5 +1,6 @@
 //! Tells whether a branch continues an earlier head after more epochs than a head names.
 
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::Roots;
@@ -10,6 +11,7 @@ use crate::format::{
 
 impl Roots {
     /// Whether this history has the last record of `old`, or if that has expired, its last commit.
+    #[boxed_future]
     pub(crate) async fn continues_head(&self, old: &Head) -> Result<bool> {
         let LogState { position, version, time_ms, .. } = old.state;
         let (last, next) =
@@ -28,6 +30,7 @@ impl Roots {
 
     /// Whether this history has the changes of tags, pins and retention, and the fenced write IDs,
     /// that `old` has recorded after `position`. Those records never expire.
+    #[boxed_future]
     pub(crate) async fn has_records_of(&self, old: &Self, position: u64) -> Result<bool> {
         let changes = KeyRange::with_prefix(&ChangeRecord::encode_key(""));
         for (tree, keys) in [(SETTING_TREE, changes), (WRITE_ID_TREE, KeyRange::all())] {

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zograph_store::encode_object;
+use zograph_store::{boxed_future, encode_object};
 
 use super::Collector;
 use crate::{Branch, BranchName, Result};
@@ -30,6 +30,7 @@ fn parse_key(key: &str) -> Option<(String, u64)> {
 impl Collector {
     /// Returns those of `names` that must be swept before their bounds rise, and those of them whose
     /// bounds must stay.
+    #[boxed_future]
     pub(super) async fn read_deferrals(
         &self,
         names: &BTreeSet<String>,
@@ -60,6 +61,7 @@ impl Collector {
 
     /// Returns whether what has been found unreachable before this call must stay. If not, every
     /// later backup reads heads that need none of it.
+    #[boxed_future]
     pub(super) async fn defer_sweep(&self, branch: &Branch) -> Result<bool> {
         if self.options.dry_run {
             return Ok(false);

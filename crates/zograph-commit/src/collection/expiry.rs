@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::timeout;
-use zograph_store::ObjectInfo;
+use zograph_store::{ObjectInfo, boxed_future};
 use zograph_table::{FileId, FileKind};
 
 use super::listing::scan_pages;
@@ -45,6 +45,7 @@ impl Cutoff {
 
 impl Collector {
     /// Releases expired pins and raises the bounds of `branch`. Returns the pins that it had.
+    #[boxed_future]
     pub(super) async fn expire_history(&self, branch: &Branch) -> Result<Vec<Pin>> {
         let observation = self.observe_head(branch).await?;
         let mut roots = self.read_roots(branch).await?;

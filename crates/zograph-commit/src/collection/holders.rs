@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::{Instant, sleep};
+use zograph_store::boxed_future;
 use zograph_table::FileId;
 
 use super::roots::Roots;
@@ -40,6 +41,7 @@ impl Collector {
     }
 
     /// Releases those of the gathered pins of `holder` that it no longer needs.
+    #[boxed_future]
     pub(super) async fn release_held_pins(&self, holder: &Branch) -> Result<()> {
         let pins = self.state.lock().held_pins.get(holder.name().as_str()).cloned();
         let mut pins = pins.unwrap_or_default();

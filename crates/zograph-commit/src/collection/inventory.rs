@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_store::boxed_future;
 
 use super::roots::Roots;
 use super::{Collector, MAX_STEP_RETRIES, retry_while_changing};
@@ -33,6 +34,7 @@ pub struct ReadableVersions {
 impl Collector {
     /// Returns the gathered pins that the policy does not need and that are not known as such, or
     /// none if other collectors keep changing the inventory. `name` is the only collected branch.
+    #[boxed_future]
     pub(super) async fn find_unneeded_pins(&self, name: Option<&str>) -> Result<BTreeSet<u64>> {
         for attempt_index in 0..=MAX_STEP_RETRIES {
             match self.try_find_unneeded_pins(name).await {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{Collector, Roots};
@@ -45,6 +46,7 @@ async fn list_statuses(snapshot: &Snapshot) -> Result<Vec<StoredStatus>> {
 
 impl Collector {
     /// Returns whether there were any.
+    #[boxed_future]
     pub(super) async fn delete_job_statuses(&self, roots: &Roots) -> Result<bool> {
         let Roots { branch, snapshot, .. } = roots;
         let mut statuses = match list_statuses(snapshot).await {

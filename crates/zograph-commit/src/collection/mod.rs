@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 use zograph_table::OwnerId;
 
 pub(crate) use intent_set::{IntentId, IntentSet, IntentSizes};
@@ -167,6 +167,7 @@ where
 impl Collector {
     /// Reads the store's clock, by which the whole collection judges expiry. It fails if any head
     /// is lost.
+    #[boxed_future]
     pub async fn new(
         node: Node,
         options: CollectionOptions,
@@ -180,6 +181,7 @@ impl Collector {
 
     /// Opens a job on `branch` that can report this collection's progress. `kind` must start with
     /// [`COLLECTION_JOB_KIND`](crate::COLLECTION_JOB_KIND).
+    #[boxed_future]
     pub async fn open_job(&self, branch: &Branch, kind: &str) -> Result<Job> {
         // The job's own swaps would hide how long the branch has been idle.
         self.observe_head(branch).await?;
@@ -189,6 +191,7 @@ impl Collector {
 
     /// Collects the branch `name`, or every branch including deleted ones. A branch that fails is
     /// left alone from then on, and the result is an error once the others are done.
+    #[boxed_future]
     pub async fn collect_garbage(
         &self,
         name: Option<&str>,

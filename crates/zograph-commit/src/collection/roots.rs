@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 use zograph_table::{FileId, KeyRange, Run, ScanOptions};
 
 use crate::format::{
@@ -241,6 +241,7 @@ impl Roots {
 impl Branch {
     /// The keys of the head, the marker and every object that a retained or pinned version needs, including
     /// files of other branches. Its memory grows with the history: it is meant for checks.
+    #[boxed_future]
     pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
         let (roots, name) = (Roots::read_confirmed(self).await?, self.name());
         let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);

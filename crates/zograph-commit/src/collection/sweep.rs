@@ -2,7 +2,7 @@
 
 use futures::stream::{BoxStream, select};
 use futures::{StreamExt, TryStreamExt};
-use zograph_store::{ObjectInfo, StoreError};
+use zograph_store::{ObjectInfo, StoreError, boxed_future};
 use zograph_table::{FileId, KeyRange};
 
 use super::intent_set::{IntentId, IntentSet};
@@ -159,6 +159,7 @@ fn is_intent_decided(head: &Head, intent: IntentId, is_copy: bool) -> bool {
 impl Collector {
     /// The bounds and the roots come from one head. The committer refuses new references below the
     /// bounds, so what that head does not reach stays unreachable, however long this takes.
+    #[boxed_future]
     pub(super) async fn sweep_branch(&self, branch: &Branch) -> Result<()> {
         let mut roots = self.read_roots(branch).await?;
         // First, so that the sweep also finds the duplicate intents of these requests.

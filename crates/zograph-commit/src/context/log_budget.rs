@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, WeakShared};
 use parking_lot::Mutex;
-use zograph_store::{Store, StoreError};
+use zograph_store::{Store, StoreError, boxed_future};
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use crate::{Error, ErrorCode, Result};
@@ -134,6 +134,7 @@ impl LogBudget {
     }
 
     /// Reads the intent `key`. An urgent read waits for no other.
+    #[boxed_future]
     pub(crate) async fn fetch_intent(
         &self,
         store: &Store,

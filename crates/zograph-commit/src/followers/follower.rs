@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use zograph_store::boxed_future;
 
 use super::Followers;
 use super::load::compute_target_millicores;
@@ -56,6 +57,7 @@ impl Drop for RoleGuard {
 
 impl Followers {
     /// Follows each committer in turn, until one dismisses this process or none remains.
+    #[boxed_future]
     pub(super) async fn run_follower(self: Arc<Self>) {
         let _guard = RoleGuard(self.clone());
         let context = &self.scope.context;

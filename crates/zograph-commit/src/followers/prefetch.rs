@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, Run, ScanOptions, TableStore};
 
 use super::Followers;
@@ -41,6 +42,7 @@ async fn prefetch_run(tables: &TableStore, run: Run) -> Result<()> {
 
 impl Followers {
     /// Never returns.
+    #[boxed_future]
     pub(super) async fn prefetch_new_runs(&self) {
         loop {
             sleep(CHECK_INTERVAL).await;

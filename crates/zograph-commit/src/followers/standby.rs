@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
+use zograph_store::boxed_future;
 
 use super::coordinator::MAX_SAMPLE_COUNT;
 use super::follower::Term;
@@ -21,6 +22,7 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Term<'_> {
     /// Runs the watcher, which takes over if that is due, during each suspicion. Never returns.
+    #[boxed_future]
     pub(super) async fn watch_committer(&self) {
         let (committer, epoch) = (&self.followers.peers.committer, self.head.epoch);
         let get_recovery_time = |detector: &FailureDetector, now| {
@@ -60,6 +62,7 @@ impl Term<'_> {
 
     /// Evaluates some of the committer's writes and discards the results, so that the filters and
     /// blocks that validation reads are cached before a takeover. Never returns.
+    #[boxed_future]
     pub(super) async fn evaluate_samples(&self) {
         let context = &self.followers.scope.context;
         loop {

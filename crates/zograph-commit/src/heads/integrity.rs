@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use zograph_store::{StoreError, read_format_version};
+use zograph_store::{StoreError, boxed_future, read_format_version};
 
 use super::HeadTracker;
 use crate::context::{BranchScope, Context};
@@ -95,6 +95,7 @@ impl HeadTracker {
 
     /// Describes an object that is only written after this branch's head, if there is one. It
     /// fails if the store no longer holds this process's database.
+    #[boxed_future]
     pub(crate) async fn find_head_evidence(&self) -> Result<Option<String>> {
         let marker = read_marker(self.scope.store(), self.scope.name());
         let loss = self.find_loss_in_format_1();
@@ -144,6 +145,7 @@ impl HeadTracker {
     }
 
     /// Checks the marker that must exist once `head` has a record.
+    #[boxed_future]
     pub(crate) async fn verify_marker(&self, head: &Head) -> Result<()> {
         if head.state.position == 0
             || self

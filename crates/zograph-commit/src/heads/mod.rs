@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
-use zograph_store::{ETag, Object, StoreError, read_format_version};
+use zograph_store::{ETag, Object, StoreError, boxed_future, read_format_version};
 
 pub(crate) use coalescer::Coalescer;
 pub(crate) use integrity::{read_database_id, read_head_once};
@@ -281,6 +281,7 @@ impl HeadTracker {
     }
 
     /// Reads the head from the store at once, and records it.
+    #[boxed_future]
     pub(crate) async fn fetch_head(self: Arc<Self>, is_hedged: bool) -> Result<()> {
         let (copy_status, store) = (&self.scope.context.identity.copy_status, self.scope.store());
         let result = loop {

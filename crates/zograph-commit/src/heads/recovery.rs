@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tokio::time::{sleep, timeout};
-use zograph_store::{StoreError, SwapOutcome, compute_backoff};
+use zograph_store::{StoreError, SwapOutcome, boxed_future, compute_backoff};
 
 use super::HeadTracker;
 use crate::Result;
@@ -33,6 +33,7 @@ impl HeadTracker {
     ///
     /// A staged intent may be acknowledged, so each one is either read or made void. Missing any
     /// other is safe: none of its requests has been answered, and their senders try again.
+    #[boxed_future]
     pub(crate) async fn finish_intents(&self, head: &mut Head) -> Result<Recovery> {
         let resolutions = head.staged.iter().map(|it| self.resolve_intent(head.epoch, it.number));
         let (staged, unnamed) = futures::join!(try_join_all(resolutions), self.probe_intents(head));

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
-use zograph_store::{FORMAT_VERSION, StoreError, SwapOutcome, compute_backoff, encode_object};
+use zograph_store::{
+    FORMAT_VERSION, StoreError, SwapOutcome, boxed_future, compute_backoff, encode_object,
+};
 
 use super::{HeadTracker, read_database_id};
 use crate::context::{BranchScope, Context};
@@ -55,6 +57,7 @@ pub struct UpgradeReport {
     pub damaged_branches: BTreeSet<String>,
 }
 
+#[boxed_future]
 pub(crate) async fn upgrade_database(context: &Arc<Context>) -> Result<UpgradeReport> {
     let (store, main) = (&context.store, BranchName::new(MAIN_BRANCH)?);
     store.check_put_conditions().await?;
@@ -117,6 +120,7 @@ async fn upgrade_unvisited_heads(
 
 impl HeadTracker {
     /// Handles a head of format 1 that a read has returned. On success the head has format 2.
+    #[boxed_future]
     pub(crate) async fn upgrade_on_read(&self) -> Result<()> {
         let context = &self.scope.context;
         if !self.is_main() {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tokio::time::sleep;
-use zograph_store::{Store, StoreError, SwapOutcome, decode_object, encode_object};
+use zograph_store::{Store, StoreError, SwapOutcome, boxed_future, decode_object, encode_object};
 
 use crate::format::DatabaseId;
 use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
@@ -40,6 +40,7 @@ pub async fn register_branch(store: &Store, name: &BranchName, id: DatabaseId) -
 
 /// Returns the ID of the database in `store`. If there is none, it reserves one for a copy of
 /// `source` in the marker of `main`, so the store is refused as damaged until `main` has a head.
+#[boxed_future]
 pub async fn reserve_database_id(store: &Store, source: DatabaseId) -> Result<DatabaseId> {
     let heads = store.list_page(HEAD_PREFIX, None, 1).await?;
     if !heads.is_empty() && read_marker(store, &BranchName::new(MAIN_BRANCH)?).await?.is_none() {
@@ -50,6 +51,7 @@ pub async fn reserve_database_id(store: &Store, source: DatabaseId) -> Result<Da
 }
 
 /// Returns the ID in the marker of `main`, which is created with `proposal` if it is missing.
+#[boxed_future]
 pub(crate) async fn agree_on_database_id(
     store: &Store,
     proposal: DatabaseId,

@@ -17,7 +17,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex as AsyncMutex, OnceCell};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::{ETag, Object, Store, StoreError, SwapOutcome, decode_object, encode_object};
+use zograph_store::{
+    ETag, Object, Store, StoreError, SwapOutcome, boxed_future, decode_object, encode_object,
+};
 
 use super::delete_stale_declarations;
 use crate::format::Head;
@@ -144,6 +146,7 @@ impl CopyStatus {
     }
 
     /// Replaces `outdated` by the last backup, whose process may have been killed.
+    #[boxed_future]
     pub(crate) async fn complete_backup(&self, store: &Store, outdated: Completion) -> Result<()> {
         let _guard = self.completion_lock.lock().await;
         if self.get_completion() == outdated {
@@ -176,6 +179,7 @@ impl CopyStatus {
     }
 
     /// Ends the series of backups. It must precede this process's first swap of a head.
+    #[boxed_future]
     pub(crate) async fn detach_copy(&self, store: &Store) -> Result<()> {
         let detach = async || {
             if self.is_store_unchecked.load(Relaxed) {
@@ -252,6 +256,7 @@ pub(crate) async fn restore_state(
 }
 
 /// Applies all of `replacements`, or none if the state is no longer `previous`.
+#[boxed_future]
 pub(crate) async fn publish(
     store: &Store,
     previous: Option<State>,
@@ -301,6 +306,7 @@ fn split_into_parts(replacements: Vec<Replacement>) -> Vec<Vec<Replacement>> {
 }
 
 /// Returns the state, and the replacements of one that is `Publishing`. It writes nothing.
+#[boxed_future]
 pub(crate) async fn read_publication(store: &Store) -> Result<(Option<State>, PendingObjects)> {
     loop {
         let state = read_state(store).await?;
@@ -330,6 +336,7 @@ async fn read_part(store: &Store, state: State, index: u64) -> Result<Vec<Replac
 }
 
 /// Returns a state that is not `Publishing`, after applying the replacements of one that is.
+#[boxed_future]
 pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>> {
     loop {
         let state = read_state(store).await?;
@@ -405,6 +412,7 @@ async fn replace_state(store: &Store, old: Option<State>, new: State) -> Result<
 
 impl Replacement {
     /// Returns whether the object has the new contents. If not, it has neither those nor the old.
+    #[boxed_future]
     pub(crate) async fn apply(&self, store: &Store) -> Result<bool> {
         for try_index in 0..MAX_SWAP_TRIES {
             let object = read_optional_object(store, &self.key).await?;

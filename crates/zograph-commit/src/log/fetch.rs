@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use zograph_store::{StoreError, decode_object};
+use zograph_store::{StoreError, boxed_future, decode_object};
 
 use super::window::{STALL_TIMEOUT, fetch_in_window};
 use crate::context::{BranchScope, LogReservation, Purpose};
@@ -174,6 +174,7 @@ impl LogReader {
     }
 
     /// The batches from `after_position` to `head`, from the committer's memory if possible.
+    #[boxed_future]
     pub(crate) async fn fetch_tail(&self, head: &Head, after_position: u64) -> Result<Vec<Batch>> {
         let last_position = head.state.position;
         if let Some(batches) = self.take_recovered_batches(head.epoch)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::compute_backoff;
+use zograph_store::{boxed_future, compute_backoff};
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::LogReader;
@@ -156,6 +156,7 @@ impl View {
 
     /// Stops referring to files that checkpoints and rewrites have replaced, and to intents that an
     /// acknowledged head has named and the stored one does not.
+    #[boxed_future]
     pub(crate) async fn apply_deferred_edits(&self) {
         let _guard = self.update_lock.lock().await;
         self.current.send_if_modified(|current| {
@@ -198,6 +199,7 @@ impl View {
     }
 
     /// Returns the state at `head` or a later one.
+    #[boxed_future]
     pub(crate) async fn catch_up(&self, head: Arc<StoredHead>) -> Result<Published> {
         let head_guard = &self.heads.guard;
         let position = head.head.state.position;

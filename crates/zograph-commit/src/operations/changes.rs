@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zograph_store::boxed_future;
 
 use super::jobs::{create_fenced_error, free_write_id};
 use super::{MaintenanceOperation, PinOperation, Request, pins::encode_id_key};
@@ -53,6 +54,7 @@ impl ChangeId {
 
     /// Returns the result of an earlier copy, or `None` if the write ID is undecided. Fails if it is
     /// fenced or belongs to another request.
+    #[boxed_future]
     pub(crate) async fn replay_change(&self, transaction: &Transaction) -> Result<Option<Bytes>> {
         let key = ChangeRecord::encode_key(&self.write_id);
         match futures::try_join!(
@@ -99,6 +101,7 @@ pub(super) async fn explain_fence(request: &Request, snapshot: &Snapshot, error:
 
 /// Fences the write ID, so that no commit takes it. Also records a change that finds nothing to do,
 /// because a late copy of it might.
+#[boxed_future]
 pub(super) async fn decide_change(
     scope: &BranchScope,
     id: &ChangeId,

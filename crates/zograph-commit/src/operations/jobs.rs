@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zograph_store::boxed_future;
 
 use super::{BACKUP_JOB_KIND, JobRequest, JobState, JobStatus, PUBLICATION_PHASE};
 use crate::context::BranchScope;
@@ -55,6 +56,7 @@ impl JobOperation {
         matches!(self, Self::Open { request, .. } if request.creates_branch)
     }
 
+    #[boxed_future]
     pub(crate) async fn decide(
         &self,
         scope: &BranchScope,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::format::{PIN_TREE, Pin, encode_row};
@@ -36,6 +37,7 @@ fn encode_version_key(pin: &Pin) -> Bytes {
 
 impl PinOperation {
     /// Answers a renewal with the stored pin, and a release with whether the pin is gone.
+    #[boxed_future]
     pub(crate) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
         let (Self::Create(pin) | Self::Renew(pin) | Self::Release(pin)) = self;
         let key = encode_id_key(&pin.id);
@@ -93,6 +95,7 @@ impl Snapshot {
     }
 
     /// Returns up to `limit` pins whose IDs start with `prefix` and follow `after`, in ID order.
+    #[boxed_future]
     pub async fn list_pins(
         &self,
         prefix: &str,
@@ -105,6 +108,7 @@ impl Snapshot {
     }
 
     /// Returns every pin, in ID order.
+    #[boxed_future]
     pub async fn list_all_pins(&self) -> Result<Vec<Pin>> {
         let mut pins: Vec<Pin> = Vec::new();
         loop {

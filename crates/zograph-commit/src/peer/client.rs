@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use zograph_store::{decode_object, encode_object};
+use zograph_store::{boxed_future, decode_object, encode_object};
 
 use super::monitor::CommitterMonitor;
 use super::standby_client::Subscription;
@@ -47,6 +47,7 @@ impl PeerClient {
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
+    #[boxed_future]
     pub(crate) async fn call_committer(
         &self,
         head: &Head,
@@ -185,6 +186,7 @@ impl PeerClient {
     }
 
     /// Records the heads that the committer of `known` reports; `None` if it reports none.
+    #[boxed_future]
     pub(crate) async fn request_head(&self, known: &Head, reads_store: bool) -> Option<Result<()>> {
         let published = self.heads.get_published_head().ok()??;
         let (known_sequence, known_position) = (known.sequence, published.head.state.position);

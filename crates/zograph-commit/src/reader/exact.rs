@@ -6,6 +6,7 @@
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use zograph_store::boxed_future;
 use zograph_table::MemoryClass;
 
 use super::Reader;
@@ -34,6 +35,7 @@ impl SharedReplay {
 }
 
 impl Reader {
+    #[boxed_future]
     pub(crate) async fn resolve_exact_snapshot(&self, version: Option<u64>) -> Result<Snapshot> {
         let latest = self.view.read_latest_state().await?;
         let Some(version) = version.filter(|&version| version != latest.snapshot.version()) else {

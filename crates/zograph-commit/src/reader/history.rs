@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use zograph_store::StoreError;
+use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, OwnerId};
 
 use super::Reader;
@@ -124,6 +124,7 @@ impl Reader {
         Ok(Some(self.replay_range(range, version).await?.1))
     }
 
+    #[boxed_future]
     pub(crate) async fn load_commit(&self, version: u64) -> Result<()> {
         if self.is_commit_cached(version) {
             return Ok(());
@@ -222,6 +223,7 @@ impl Reader {
     }
 
     /// The first segment that ends at or after `version` and `position`, or else the tail.
+    #[boxed_future]
     pub(super) async fn locate_range(
         &self,
         latest: &Published,
@@ -251,6 +253,7 @@ impl Reader {
         })
     }
 
+    #[boxed_future]
     pub(super) async fn fetch_range(&self, range: &LogRange) -> Result<(Snapshot, Arc<[Batch]>)> {
         self.scope.increment_counter(Counter::HistoryLoads);
         let read_batches = async {

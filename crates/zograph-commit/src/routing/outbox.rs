@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use zograph_store::encode_object;
+use zograph_store::{boxed_future, encode_object};
 
 use super::Router;
 use crate::format::Reply;
@@ -63,6 +63,7 @@ impl Outbox {
     }
 
     /// Returns the reply to `attempt`. It needs [`run`](Self::run) to be running.
+    #[boxed_future]
     pub(super) async fn submit(&self, router: &Arc<Router>, attempt: &Attempt) -> Reply {
         loop {
             let (sender, receiver) = oneshot::channel();

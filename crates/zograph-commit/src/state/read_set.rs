@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::{Meter, Snapshot};
@@ -322,6 +323,7 @@ impl ReadSet {
     }
 
     /// Checks the reads made at `base` against any later state, and never returns `Unknown`.
+    #[boxed_future]
     pub(crate) async fn check_all_layers(
         &self,
         base: &LogState,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use zograph_store::boxed_future;
 use zograph_table::{
     Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, ScannedTree, Scanner, TableStore, TreeId,
 };
@@ -104,6 +105,7 @@ impl Snapshot {
     }
 
     /// Estimates the size of the row of each of the sorted `keys`, without reading any.
+    #[boxed_future]
     pub async fn estimate_row_bytes(&self, tree: TreeId, keys: &[Bytes]) -> Result<Vec<usize>> {
         Ok(self
             .tables
@@ -217,6 +219,7 @@ impl Snapshot {
     }
 
     /// Like [`Self::read_log`], and ends after the entry that reaches `max_bytes`.
+    #[boxed_future]
     pub async fn read_log_within(
         &self,
         before_version: Option<u64>,

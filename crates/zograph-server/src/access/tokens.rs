@@ -7,7 +7,9 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use zograph_commit::{Error, ErrorCode, Node, Result, TOKENS_KEY};
-use zograph_store::{Object, StoreError, decode_object, deserialize_counter, read_format_version};
+use zograph_store::{
+    Object, StoreError, boxed_future, decode_object, deserialize_counter, read_format_version,
+};
 
 use super::change_records::{claim_write_id, is_removed, record_removal};
 use super::stored_object::{StoredValue, update_object_once};
@@ -225,6 +227,7 @@ fn explain_failed_creation(write_id: Option<&str>, error: Error) -> Error {
 }
 
 /// Stores a new token at most once, unless the token of `caller` is revoked.
+#[boxed_future]
 pub(crate) async fn create_token(
     node: &Node,
     caller: Option<&Principal>,

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, TableId, limits::MAX_ROW_BYTES};
+use zograph_store::boxed_future;
 use zograph_table::{
     Entry, KeyRange, Layer, MAX_BATCH_BYTES, ScanOptions, Scanner, TreeId, count_batch_rows,
 };
@@ -48,6 +49,7 @@ pub(super) struct ChangePath {
 }
 
 impl Database {
+    #[boxed_future]
     pub(super) async fn find_change_path(&self, old: &State, new: &State) -> Result<ChangePath> {
         let mut chains = [vec![old.clone()], vec![new.clone()]];
         let mut is_open = [true; 2];
@@ -276,6 +278,7 @@ impl KeyScanner {
     }
 
     /// Like [`Self::read_page`], for a caller that reads the rows of all keys in `tables` at once.
+    #[boxed_future]
     pub(super) async fn read_batch(
         &mut self,
         limit: usize,
@@ -302,6 +305,7 @@ impl KeyScanner {
     }
 
     /// Examines up to `limit` keys. Returns `None` at the end.
+    #[boxed_future]
     pub(super) async fn read_page(&mut self, limit: usize) -> Result<Option<KeyPage>> {
         let keys: Vec<_> = self.listed_keys.by_ref().take(limit).collect();
         if let Some(last_key) = keys.last().cloned() {

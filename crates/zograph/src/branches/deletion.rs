@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use zograph_commit::{Error, ErrorCode, MAX_CONCURRENT_BRANCHES, PinHolder, Result, Transaction};
 use zograph_graph::check_expected_version;
+use zograph_store::boxed_future;
 
 use super::{
     DeleteBranchRequest, Payload,
@@ -50,6 +51,7 @@ impl Database {
     }
 
     /// Without `force`, the commits of the branch must be merged into `targets`.
+    #[boxed_future]
     pub(super) async fn delete_merged_branch(
         &self,
         request: DeleteBranchRequest,
@@ -113,6 +115,7 @@ impl Database {
 
     /// Returns the latest version of `branch`, and the branches other than `main` that the check
     /// counts on. Fails with a conflict if `branch` has unmerged commits.
+    #[boxed_future]
     pub(super) async fn check_merged(
         &self,
         branch: &str,

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::{
     BranchInfo as ListedBranch, Error, ErrorCode, MAX_CONCURRENT_BRANCHES, Result,
 };
+use zograph_store::boxed_future;
 
 use super::{BranchDetails, DeleteBranchRequest, deletion::MergeTargets, state::State};
 use crate::{
@@ -107,6 +108,7 @@ impl Database {
     }
 
     /// Deletes each expired branch that has no unmerged commits or may discard them.
+    #[boxed_future]
     pub(crate) async fn delete_expired_branches(&self, dry_run: bool) -> Result<ExpiredBranches> {
         let mut branches = self.node().list_branches(None, usize::MAX).await?;
         branches.retain(|branch| branch.name != MAIN_BRANCH);

@@ -10,6 +10,7 @@ use zograph_commit::{
     Branch, BranchPage, CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction,
 };
 use zograph_graph::{Schema, check_expected_version};
+use zograph_store::boxed_future;
 use zograph_table::FileNamer;
 
 use super::{
@@ -81,6 +82,7 @@ pub(super) fn create_branch(
     Ok(())
 }
 
+#[boxed_future]
 pub(super) async fn restore_version(
     adoption: Adoption,
     expected_version: Option<u64>,
@@ -124,6 +126,7 @@ impl Database {
     }
 
     /// Creates the branch `main` as version 1, unless it exists.
+    #[boxed_future]
     pub async fn create_main(&self) -> Result<()> {
         if self.has_main().await? {
             return Ok(());
@@ -141,6 +144,7 @@ impl Database {
 
     /// Creates a branch that shares the files of its source. The number of store requests depends
     /// on neither the data nor the number of tables or branches.
+    #[boxed_future]
     pub async fn create_branch(&self, request: CreateBranchRequest) -> Result<WriteResponse> {
         let CreateBranchRequest {
             branch,
@@ -237,6 +241,7 @@ impl Database {
     }
 
     /// Commits the tables and rows of an earlier version of a branch as its next version.
+    #[boxed_future]
     pub async fn restore_version(&self, request: RestoreRequest) -> Result<WriteResponse> {
         let RestoreRequest { branch, version, tag, expected_version, write_id, message, metadata } =
             request;

@@ -33,6 +33,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zograph_commit::{
     Error, ErrorCode, Result, Transaction, WriteError, compute_digest, format::decode_row,
 };
+use zograph_store::boxed_future;
 
 use crate::{
     Database, Metadata, WriteResponse,
@@ -66,6 +67,7 @@ enum Payload {
 }
 
 /// Evaluates a payload of this module, given without its first byte.
+#[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     match decode_payload(&payload)? {
         Payload::Create { branch, fork } => lifecycle::create_branch(&branch, fork, transaction)?,

@@ -7,6 +7,7 @@
 use bytes::Bytes;
 use zograph_commit::format::{CommitId, encode_row};
 use zograph_commit::{Error, ErrorCode, PinHolder, Result, Snapshot, Transaction};
+use zograph_store::boxed_future;
 
 use super::decode_stored;
 use super::lineage::{AncestorScanner, AncestorUpdate, LINEAGE_TREE};
@@ -40,6 +41,7 @@ async fn find_source_commit(state: &State, branch: &str) -> Result<Option<(u64, 
 
 impl Database {
     /// Sets the commit ID of each of `updates`, which add `source` and its ancestors to `target`.
+    #[boxed_future]
     pub(super) async fn identify_ancestors(
         &self,
         source: &State,
@@ -83,6 +85,7 @@ impl Database {
 
     /// Fails if `branch` was forked at `version` from a commit that `source` no longer has. If that
     /// version has expired, the latest stands for it, since it descends from that commit too.
+    #[boxed_future]
     pub(crate) async fn check_fork(&self, branch: &str, version: u64, source: &str) -> Result<()> {
         let check = async {
             let state = match self.open_state(branch, Some(version)).await {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 
 use super::lineage::{Ancestry, Lineage};
 use crate::{Database, history::Revision, load::TreeView};
@@ -140,6 +140,7 @@ impl Database {
 
     /// Lists the merge bases: the commits of `common` from which no other of them descends.
     /// There are several only after a criss-cross merge.
+    #[boxed_future]
     pub(super) async fn find_merge_bases(&self, common: &Ancestry) -> Result<Vec<State>> {
         let (mut bases, mut covered) = (Vec::new(), Ancestry::default());
         while let Some((revision, is_only_base)) = common.find_latest(&covered) {

@@ -1,6 +1,7 @@
 //! Tags: named pins that do not expire.
 
 use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result};
+use zograph_store::boxed_future;
 
 use super::{CreateTagRequest, DeleteTagRequest, ListTagsRequest, ListTagsResponse, TagInfo};
 use crate::Database;
@@ -18,6 +19,7 @@ fn describe_tag(pin: &Pin) -> TagInfo {
 
 impl Database {
     /// Names a version. Repeating the request is harmless; moving a tag is a conflict.
+    #[boxed_future]
     pub async fn create_tag(&self, request: CreateTagRequest) -> Result<TagInfo> {
         let CreateTagRequest { branch, tag, version, write_id } = request;
         let id = self.create_change_id(write_id, &("create tag", &tag, version))?;
@@ -27,6 +29,7 @@ impl Database {
     }
 
     /// Deletes a tag, after which its version expires like any other.
+    #[boxed_future]
     pub async fn delete_tag(&self, request: DeleteTagRequest) -> Result<TagInfo> {
         let DeleteTagRequest { branch, tag, expected_version, write_id } = request;
         let id = self.create_change_id(write_id, &("delete tag", &tag, expected_version))?;
@@ -35,6 +38,7 @@ impl Database {
     }
 
     /// Returns a page of a branch's tags. A deleted branch keeps its tags.
+    #[boxed_future]
     pub async fn list_tags(&self, request: ListTagsRequest) -> Result<ListTagsResponse> {
         let ListTagsRequest { branch, limit, cursor } = request;
         let page = self.list_pin_page("tags", PIN_ID_PREFIX, &branch, limit, cursor.as_deref());
@@ -43,6 +47,7 @@ impl Database {
     }
 
     /// Returns the version that a request selects by `version` or by `tag`; `None` is the latest.
+    #[boxed_future]
     pub async fn resolve_version(
         &self,
         branch: &str,

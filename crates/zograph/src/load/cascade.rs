@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zograph_commit::{Result, Transaction};
 use zograph_graph::{Direction, TableId, TableSchema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::LoadOptions;
@@ -40,6 +41,7 @@ impl<'a> Cascade<'a> {
     }
 
     /// Deletes the rows of the nodes that are in the base snapshot, but not in the replaced tables.
+    #[boxed_future]
     pub(super) async fn delete_rows_of_replaced_nodes(&mut self, plan: &LoadPlan) -> Result<()> {
         let base = &self.context.base;
         for id in plan.tables.keys().copied().filter(|id| plan.is_replaced(*id)) {
@@ -63,6 +65,7 @@ impl<'a> Cascade<'a> {
     }
 
     /// Deletes the rows that the sorted nodes `owners` of `owner_table` own.
+    #[boxed_future]
     pub(super) async fn delete_owned_rows(
         &mut self,
         plan: &LoadPlan,

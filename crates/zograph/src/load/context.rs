@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_formats::{DecodeMemory, Locator};
 use zograph_graph::Schema;
-use zograph_store::{Runtime, Task};
+use zograph_store::{Runtime, Task, boxed_future};
 use zograph_table::{FileNamer, Run, RunWriter};
 
 use super::budget::MemoryBudget;
@@ -57,6 +57,7 @@ pub(super) struct LoadContext {
 }
 
 impl LoadContext {
+    #[boxed_future]
     pub(super) async fn create(
         base: Snapshot,
         namer: FileNamer,

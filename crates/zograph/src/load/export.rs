@@ -7,6 +7,7 @@ use serde::Serialize;
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_formats::{TableWriter, WriteOptions, create_table_writer};
 use zograph_graph::{Direction, Row, TableSchema};
+use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, MAX_BATCH_BYTES, ScanOptions, Scanner, TreeId};
 
 use crate::Database;
@@ -131,6 +132,7 @@ impl TableScan {
     }
 
     /// Returns the next entries, or none at the end.
+    #[boxed_future]
     pub(crate) async fn read_next_page(&mut self) -> Result<Vec<Entry>> {
         let result = match &mut self.scanner {
             Some(scanner) => Some(read_page(scanner).await),

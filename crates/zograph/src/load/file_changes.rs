@@ -18,6 +18,7 @@ use zograph_commit::format::{WRITE_ID_TREE, WriteRecord, decode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{Direction, TableSchema, create_row_error, is_lower_value, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::Entry;
 
 use super::kept_files::FILE_GROUP_LENGTH;
@@ -117,6 +118,7 @@ fn is_annotation(
 
 impl Reconciler<'_> {
     /// Records the files of the import that the concurrent `changes` of `table` belong to.
+    #[boxed_future]
     pub(super) async fn classify_file_changes(
         &mut self,
         table: &TablePlan,
@@ -211,6 +213,7 @@ impl Reconciler<'_> {
     }
 
     /// Corrects the plan for the changes that [`Self::classify_file_changes`] has recorded.
+    #[boxed_future]
     pub(super) async fn apply_file_changes(&mut self) -> Result<()> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
         let FileChanges { kept, annotated, edited, generation_columns, .. } =

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use zograph_commit::Result;
 use zograph_formats::{Chunk, Input, InputDigest, InputReader};
 use zograph_graph::{Direction, TableId, TableSchema, Value};
+use zograph_store::boxed_future;
 
 use super::context::{LoadContext, SegmentSet, Sorter, encode_origin};
 use super::partial::{ColumnMask, Omissions};
@@ -154,6 +155,7 @@ impl InputCursor {
 }
 
 /// Reads `inputs`, several at once, and returns their tables and the digest of each input.
+#[boxed_future]
 pub(super) async fn sort_inputs(
     context: &Arc<LoadContext>,
     inputs: Vec<(String, Input)>,

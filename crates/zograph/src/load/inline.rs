@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::{Input, Source};
+use zograph_store::boxed_future;
 
 use super::scip::ScipImport;
 use super::upload::stream_parts;
@@ -51,6 +52,7 @@ impl UploadedInput {
 impl Database {
     /// Reads the input of `request` if it is a small SCIP index. For `None`, and if the commit
     /// returns `None`, continue with [`Self::start_uploaded_load`].
+    #[boxed_future]
     pub async fn open_small_import(
         &self,
         request: &UploadedLoadRequest,

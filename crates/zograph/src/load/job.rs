@@ -10,6 +10,7 @@ use zograph_commit::{
 };
 use zograph_formats::Input;
 use zograph_graph::{Graph, MutationBatch, Schema};
+use zograph_store::boxed_future;
 
 use super::build::build_plan;
 use super::cascade::Cascade;
@@ -64,6 +65,7 @@ impl Database {
     ///
     /// If another job holds the write ID, the call waits until that job has committed, failed or
     /// gone silent. Dropping the future abandons the load, which may or may not have committed.
+    #[boxed_future]
     pub async fn load(&self, request: LoadRequest) -> Result<LoadResponse> {
         let LoadRequest {
             branch,

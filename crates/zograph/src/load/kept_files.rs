@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{Entry, FileNamer, KeyRange, Run, RunWriter, ScanOptions, Scanner, TreeId};
 
 use super::KeptFiles;
@@ -113,6 +114,7 @@ pub(super) struct ImportedRow {
 impl LoadPlan {
     /// Rewrites the runs of an import without the edges of kept files, once their corrections have
     /// cost as much as that.
+    #[boxed_future]
     pub(super) async fn remove_kept_edges(
         &mut self,
         snapshot: &Snapshot,
@@ -186,6 +188,7 @@ async fn copy_imported_edges(
 impl Reconciler<'_> {
     /// Withdraws the import's rows of the files `keys`, except its deletions of edges whose
     /// endpoints it deletes too.
+    #[boxed_future]
     pub(super) async fn keep_files(&mut self, keys: BTreeSet<Bytes>) -> Result<()> {
         let Some(scope) = &mut self.plan.import else { return Ok(()) };
         let (keys, files) = (Vec::from_iter(keys), scope.files);
@@ -270,6 +273,7 @@ impl Reconciler<'_> {
         Ok(())
     }
 
+    #[boxed_future]
     pub(super) async fn read_imported_rows(
         &self,
         table: &TableSchema,

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_graph::{Graph, MutationBatch, Schema};
+use zograph_store::boxed_future;
 
 use super::plan::LoadPlan;
 use super::reconcile::{Reconciler, Site};
@@ -52,6 +53,7 @@ pub(super) struct LoadResult {
 }
 
 /// Evaluates a payload of this module, given without its first byte.
+#[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let (guards, payload): (Bytes, LoadPayload) = decode_payload(&payload)?;
     let MutationBatch { expected_version, preconditions, .. } = MutationBatch::decode(&guards)?;

@@ -19,6 +19,7 @@ use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{
     Direction, Schema, SortOrder, TableSchema, create_row_error, run_concurrently,
 };
+use zograph_store::boxed_future;
 use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
 
 use super::LoadMode;
@@ -214,6 +215,7 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
+    #[boxed_future]
     pub(super) async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
         let (tree, version) = (table.schema.get_primary_tree(), self.plan.checked_version);
         let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
@@ -518,6 +520,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// In the loading process, moves the corrections into runs of the plan.
+    #[boxed_future]
     pub(super) async fn upload_patch(&mut self) -> Result<()> {
         let Site::Loader { namer, .. } = self.site else { return Ok(()) };
         let tables = self.snapshot.tables();
@@ -542,6 +545,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Returns whether the row `key` of `table` is an edge whose endpoint the result lacks.
+    #[boxed_future]
     pub(super) async fn removes_endpoint(&self, table: &TableSchema, key: &[u8]) -> Result<bool> {
         let Some(endpoints) = table.endpoints else { return Ok(false) };
         let nodes = table.split_edge_key(Direction::Outgoing, key)?;

@@ -17,7 +17,7 @@ use zograph_commit::format::WriteRecord;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::{Input, InputDigest, PART_BYTES, PartId, ReadOptions, SharedHasher, Source};
 use zograph_graph::{MutationBatch, Precondition};
-use zograph_store::{ObjectInfo, Store, StoreError};
+use zograph_store::{ObjectInfo, Store, StoreError, boxed_future};
 
 use super::context::create_spill_error;
 use super::job::OpenContent;
@@ -218,6 +218,7 @@ impl UploadedLoadRequest {
 
 impl Database {
     /// Stores one part, of at most [`PART_BYTES`], of an input of the load `upload`.
+    #[boxed_future]
     pub async fn upload_part(&self, upload: &UploadId, content: Bytes) -> Result<UploadedPart> {
         self.get_branch(&upload.branch)?.check_head_integrity()?;
         if content.len() > PART_BYTES {
@@ -233,6 +234,7 @@ impl Database {
     }
 
     /// Lists the stored parts of `upload`, so that an interrupted client can skip them.
+    #[boxed_future]
     pub async fn list_uploaded_parts(&self, upload: &UploadId) -> Result<UploadedParts> {
         let objects = self.store().list(&upload.get_prefix()).await?;
         let (part_ids, mut listed_ids) =
@@ -241,6 +243,7 @@ impl Database {
     }
 
     /// Deletes the stored parts of `upload`. A load that still needs them fails.
+    #[boxed_future]
     pub async fn delete_uploaded_parts(&self, upload: &UploadId) -> Result<()> {
         self.node().check_database().await?;
         let mut objects = self.store().list(&upload.get_prefix()).await?;
@@ -253,6 +256,7 @@ impl Database {
     }
 
     /// Deletes the parts of all uploads that are older than seven days, and returns their number.
+    #[boxed_future]
     pub async fn delete_expired_parts(&self) -> Result<usize> {
         let mut objects = self.store().list(UPLOAD_PREFIX).await?;
         let now_ms = if objects.is_empty() { 0 } else { self.store().read_clock_ms().await? };
@@ -277,6 +281,7 @@ impl Database {
 
     /// Opens the job of a load of uploaded parts. Fails with `write_in_progress` while another
     /// job holds the write ID.
+    #[boxed_future]
     pub async fn start_uploaded_load(
         &self,
         request: UploadedLoadRequest,
@@ -366,6 +371,7 @@ impl UploadedLoad {
     }
 
     /// Runs the load. If it commits, its parts are deleted.
+    #[boxed_future]
     pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
         let Self { mut write, job, inputs, byte_count } = self;
         let (upload, database, identity) =

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use zograph_commit::{COLLECTION_JOB_KIND, CollectionOptions, Collector, Result};
+use zograph_store::boxed_future;
 
 use super::jobs::{encode_result, format_job_kind};
 use super::{CollectRequest, CollectResponse, StartedJob};
@@ -19,6 +20,7 @@ impl Database {
     }
 
     /// Opens the job of [`collect_garbage`](Self::collect_garbage).
+    #[boxed_future]
     pub async fn start_collection(
         &self,
         request: CollectRequest,

@@ -4,6 +4,7 @@ use std::num::NonZero;
 use std::thread::available_parallelism;
 
 use zograph_commit::{Claim, CompactionOptions, CompactionReport, Error, ErrorCode, Result};
+use zograph_store::boxed_future;
 
 use super::jobs::encode_result;
 use super::{CompactRequest, CompactResponse, StartedJob};
@@ -55,6 +56,7 @@ impl Database {
     }
 
     /// Opens the job of [`compact_tables`](Self::compact_tables).
+    #[boxed_future]
     pub async fn start_compaction(
         &self,
         request: CompactRequest,

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IndexState, TableSchema, create_row_error, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, ScanOptions, Scanner, TreeId};
 
 use crate::load::is_cleanup_pending;
@@ -45,6 +46,7 @@ struct TableCheck<'a> {
 }
 
 /// Returns the number of rows, or the first violation as a `ConstraintViolation`.
+#[boxed_future]
 pub(super) async fn check_table(snapshot: &Snapshot, table: &TableSchema) -> Result<u64> {
     let check = TableCheck { snapshot, table };
     let (mut expected, mut row_count) = (BTreeMap::<TreeId, Digest>::new(), 0);

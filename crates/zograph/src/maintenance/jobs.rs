@@ -6,6 +6,7 @@ use futures::future::{BoxFuture, try_join_all};
 use serde::Serialize;
 use zograph_commit::format::WriteRecord;
 use zograph_commit::{Branch, Error, ErrorCode, JobId, JobStatus, Result, SINGLE_BRANCH_SUFFIX};
+use zograph_store::boxed_future;
 
 use super::{BranchRequest, JobError, JobInfo, JobProgress, JobState, ListJobsResponse};
 use crate::Database;
@@ -131,6 +132,7 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
 
 impl Database {
     /// Returns the status of a job, after aborting it if it has missed its heartbeats.
+    #[boxed_future]
     pub async fn get_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
         let branch = self.get_branch(name.as_str())?;
@@ -146,6 +148,7 @@ impl Database {
 
     /// Aborts a job unless it has ended, and returns its final status. The write ID of an aborted
     /// job is fenced.
+    #[boxed_future]
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
         self.get_branch(name.as_str())?.abort_job(id).await?;

@@ -1,6 +1,7 @@
 //! Pins that clients hold. Tags and the pins of forks have other ID prefixes.
 
 use zograph_commit::{DEFAULT_RETENTION, Pin, PinHolder, Result, Snapshot};
+use zograph_store::boxed_future;
 
 use super::retention::parse_retention;
 use super::{
@@ -28,6 +29,7 @@ fn describe_pin(pin: &Pin) -> PinInfo {
 
 impl Database {
     /// Keeps a version readable until the returned time, even if its branch is deleted.
+    #[boxed_future]
     pub async fn create_pin(&self, request: CreatePinRequest) -> Result<PinInfo> {
         let CreatePinRequest { branch, version, retention_s, write_id } = request;
         let retention = parse_retention(retention_s)?.unwrap_or(DEFAULT_RETENTION);
@@ -39,6 +41,7 @@ impl Database {
     }
 
     /// Extends a pin that has not been collected.
+    #[boxed_future]
     pub async fn renew_pin(&self, request: RenewPinRequest) -> Result<PinInfo> {
         let RenewPinRequest { branch, pin_id, retention_s, write_id } = request;
         let retention = parse_retention(retention_s)?.unwrap_or(DEFAULT_RETENTION);
@@ -48,6 +51,7 @@ impl Database {
     }
 
     /// Removes a pin and returns it. Its version then expires like any other.
+    #[boxed_future]
     pub async fn release_pin(&self, request: ReleasePinRequest) -> Result<PinInfo> {
         let ReleasePinRequest { branch, pin_id, write_id } = request;
         let id = self.create_change_id(write_id, &("release pin", &pin_id))?;
@@ -56,6 +60,7 @@ impl Database {
     }
 
     /// Returns a page of the pins of a branch, which may be deleted.
+    #[boxed_future]
     pub async fn list_pins(&self, request: ListPinsRequest) -> Result<ListPinsResponse> {
         let ListPinsRequest { branch, limit, cursor } = request;
         let page = self.list_pin_page("pins", PIN_ID_PREFIX, &branch, limit, cursor.as_deref());

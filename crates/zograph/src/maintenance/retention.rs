@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zograph_commit::{Error, ErrorCode, Result, Retention};
 use zograph_graph::ScalarType;
+use zograph_store::boxed_future;
 
 use super::{BranchRequest, RetentionInfo, SetRetentionRequest};
 use crate::Database;
@@ -37,6 +38,7 @@ impl Database {
     }
 
     /// Stores the retention of a branch. The next collection applies it to existing versions too.
+    #[boxed_future]
     pub async fn set_retention(&self, request: SetRetentionRequest) -> Result<RetentionInfo> {
         let SetRetentionRequest { branch, retention_s, write_id } = request;
         let (branch, period) = (self.get_branch(&branch)?, parse_retention(retention_s)?);
@@ -47,6 +49,7 @@ impl Database {
 
     /// Returns the last version of `branch` whose time in the log is not after `time`, which is in
     /// RFC 3339. That version may have expired.
+    #[boxed_future]
     pub async fn resolve_time(&self, branch: &str, time: &str) -> Result<u64> {
         ScalarType::check_leap_second(time)?;
         let timestamp: jiff::Timestamp = time.parse().map_err(|_| {

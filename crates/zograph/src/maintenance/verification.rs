@@ -13,6 +13,7 @@ use zograph_commit::{
     Snapshot, VerificationReport,
 };
 use zograph_graph::{Direction, Schema, TableId, TableSchema};
+use zograph_store::boxed_future;
 use zograph_table::{Layer, RunVerifier};
 
 use super::graph_check::check_table;
@@ -49,6 +50,7 @@ impl Database {
     }
 
     /// Opens a job that runs [`verify`](Self::verify). It succeeds even if it finds problems.
+    #[boxed_future]
     pub async fn start_verification(
         &self,
         request: VerifyRequest,

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Job, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version};
 use zograph_query::{IndexDefinition, QueryOutput};
+use zograph_store::boxed_future;
 use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
 
 use super::QueryPayload;
@@ -265,6 +266,7 @@ async fn write_run(job: &Job, mut changes: Vec<EntryChange>) -> Result<Option<Ru
 }
 
 /// Builds and publishes the index of the statement whose payload is `statement_payload`.
+#[boxed_future]
 pub(super) async fn run_index_job(
     job: &WriteJob,
     definition: IndexDefinition,

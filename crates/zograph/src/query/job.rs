@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode, JobRequest, Result, WriteError};
 use zograph_query::{IndexDefinition, Statement};
+use zograph_store::boxed_future;
 
 use super::index::run_index_job;
 use super::update::run_update_job;
@@ -31,6 +32,7 @@ fn is_commit_limit(error: &Error) -> bool {
 
 impl Database {
     /// Commits the `payload` of `statement`, and returns the receipt and the stored result.
+    #[boxed_future]
     pub(super) async fn submit_statement(
         &self,
         statement: &Statement,

@@ -28,6 +28,7 @@ pub use zograph_query::split_statements;
 use zograph_query::{
     Engine, EngineOptions, Limits, Parameters, QueryOutput, Statement, annotate_list, measure_rows,
 };
+use zograph_store::boxed_future;
 
 use crate::forwarding::decode_json;
 use crate::response_memory::{ResponseReservation, get_request_memory};
@@ -140,6 +141,7 @@ impl Database {
     /// assert_eq!(response.rows, [["a.py"]]);
     /// # Ok(()) }
     /// ```
+    #[boxed_future]
     pub async fn query(&self, request: QueryRequest) -> Result<QueryResponse> {
         check_parameter_types(&request.parameters, &request.parameter_types)?;
         let statement = ENGINE.prepare(&request.query, self.store().runtime()).await?;

@@ -8,6 +8,7 @@ use serde_json::{Map, Value as Json};
 use zograph_commit::{Result, Transaction};
 use zograph_graph::{Graph, check_expected_version};
 use zograph_query::{Limits, Parameters, QueryOutput, Statement};
+use zograph_store::boxed_future;
 use zograph_table::TableStore;
 
 use super::json::decode_parameters;
@@ -147,6 +148,7 @@ pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
 }
 
 /// Evaluates a payload of this module, given without its first byte.
+#[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let mut graph = Graph::open(transaction).await?;
     let (output, typed_results) = match decode_payload(&payload)? {

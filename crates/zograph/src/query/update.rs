@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Node, NodeOptions, Result, Snapshot, Transaction};
 use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableId, check_expected_version};
 use zograph_query::{Environment, Limits};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
 use super::changed_rows::FIRST_MAX_CHANGE_COUNT;
@@ -169,6 +170,7 @@ impl PreparedUpdate {
     }
 
     /// Applies the effects in the committer's transaction, and returns the result of the write.
+    #[boxed_future]
     pub(super) async fn publish(mut self, transaction: &mut Transaction) -> Result<Bytes> {
         let mut graph = Graph::open(transaction).await?;
         check_expected_version(
@@ -191,6 +193,7 @@ impl PreparedUpdate {
 }
 
 /// Runs and publishes the statement whose payload is `statement_payload`.
+#[boxed_future]
 pub(super) async fn run_update_job(
     job: &Arc<WriteJob>,
     options: WriteOptions,

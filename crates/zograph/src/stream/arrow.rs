@@ -11,6 +11,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::{ArrowStreamEncoder, build_scalar_array};
 use zograph_graph::{ScalarType, Value as Stored};
 use zograph_query::{ResultType, Value};
+use zograph_store::boxed_future;
 
 use super::{EncodedStream, QueryStream, assemble_stream, describe_error};
 use crate::Database;
@@ -187,6 +188,7 @@ impl BatchEncoder {
     }
 }
 
+#[boxed_future]
 pub(super) async fn encode_rows(mut rows: QueryStream, is_typed: bool) -> Result<EncodedStream> {
     let columns: Arc<[_]> =
         rows.list_columns().into_iter().zip(rows.infer_column_types().await?).collect();

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde_json::{Value as Json, json};
 use zograph_commit::{Error, Result};
 use zograph_query::{Value, annotate_list};
+use zograph_store::boxed_future;
 
 use super::{EncodedStream, QueryStream, assemble_stream, describe_error};
 
@@ -31,6 +32,7 @@ fn encode_batch(rows: &[Vec<Value>], cursor: &str, typed_column_count: Option<us
     encode_line(&BatchLine { cursor, rows, column_types })
 }
 
+#[boxed_future]
 pub(super) async fn encode_rows(rows: QueryStream, is_typed: bool) -> Result<EncodedStream> {
     let header =
         encode_line(&json!({"version": rows.get_version(), "columns": rows.list_columns()}));

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use zograph_commit::{Error, Result};
+use zograph_store::boxed_future;
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 pub use self::api::{QueryStreamRequest, StreamFormat, TableStreamRequest};
@@ -134,6 +135,7 @@ async fn encode_rows(rows: QueryStream, request: &QueryStreamRequest) -> Result<
 impl Database {
     /// Runs a statement that only reads, and returns its result in the format of `request`. A
     /// follower of the branch answers if the result is one batch.
+    #[boxed_future]
     pub async fn encode_query_stream(
         &self,
         mut request: QueryStreamRequest,

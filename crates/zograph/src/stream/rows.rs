@@ -21,7 +21,7 @@ use zograph_query::{
     Checkpoint, Limits, Parameters, ResultType, RowBatch, Statement, Value, hash_value,
     measure_rows,
 };
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use super::{MIN_RESERVED_BATCH_BYTES, QUERY_EXPANSION, QueryStreamRequest, reserve_encoding};
@@ -225,6 +225,7 @@ impl QueryStream {
 
     /// Returns the next rows, or `None` once the result is complete. After an error, every later
     /// call returns that error. A call that is cancelled loses neither rows nor progress.
+    #[boxed_future]
     pub async fn read_rows(&mut self) -> Result<Option<Vec<Vec<Json>>>> {
         let convert_row = |row: &Vec<Value>| row.iter().map(Value::to_json).collect();
         loop {
@@ -294,6 +295,7 @@ impl QueryStream {
 
     /// Returns the type of each column. Unless the plan determines them, or the result is one
     /// batch, this takes a run over all rows.
+    #[boxed_future]
     pub(super) async fn infer_column_types(&mut self) -> Result<Vec<ResultType>> {
         let mut types: Vec<_> =
             self.columns.iter().map(|(_, known)| known.clone().unwrap_or_default()).collect();
@@ -384,6 +386,7 @@ impl Database {
     }
 
     /// Like [`Self::open_query_stream`], and takes the parameters of `request`.
+    #[boxed_future]
     pub(super) async fn start_query_stream(
         &self,
         request: &mut QueryStreamRequest,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, WriteError};
+use zograph_store::boxed_future;
 use zograph_table::{MemoryClass, Reservation};
 
 use super::WriteOptions;
@@ -50,6 +51,7 @@ impl Deref for WriteJob {
 
 impl Database {
     /// Returns `None` if the write ID of `request` is committed.
+    #[boxed_future]
     pub(crate) async fn open_write_job(
         &self,
         branch: &str,
@@ -89,6 +91,7 @@ impl WriteJob {
     }
 
     /// Sends the write that publishes the job, again and again while a transient fault lasts.
+    #[boxed_future]
     pub(crate) async fn publish_write(
         &self,
         options: &WriteOptions,
@@ -123,6 +126,7 @@ impl WriteJob {
 
     /// Closes the job after `error`. An undecided write has then either committed or never will, so
     /// this returns its receipt, or else a refusal if the committer can be asked.
+    #[boxed_future]
     pub(crate) async fn settle_failure(&self, mut error: Error) -> Result<(WriteResponse, Bytes)> {
         let undecided = self.undecided.lock().take();
         if let Some(undecided) =

@@ -6,6 +6,7 @@ use zograph::branches::{
     RowHistoryRequest, RowHistoryResponse, SchemaChange, TableChangeCounts,
 };
 use zograph::{CommitInfo, Error, ErrorCode, MAIN_BRANCH, Record};
+use zograph_store::boxed_future;
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::commands::graph::list_annotations;
@@ -76,6 +77,7 @@ fn parse_key(text: &str) -> Result<Record, String> {
         .map_err(|error| format!(r#"expected a JSON object such as '{{"path": "a.py"}}': {error}"#))
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
         Command::Diff { states, branch, merge_base, table, summary } => {

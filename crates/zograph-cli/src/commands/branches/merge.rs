@@ -8,6 +8,7 @@ use clap::Args;
 use serde_json::{Value as Json, from_value, json};
 use zograph::branches::{MergeConflict, MergeResponse, OnConflict, Resolution, RestoreRequest};
 use zograph::{Error, ErrorCode};
+use zograph_store::boxed_future;
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, WriteArguments};
 use crate::input::read_text;
@@ -82,6 +83,7 @@ fn parse_table_resolution(text: &str) -> Result<Resolution> {
     Ok(Resolution { table: table.to_owned(), key: None, take: from_value(side.into())? })
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let (path, mut request, arguments) = match command {
         Command::Merge { source, source_version, arguments } => {

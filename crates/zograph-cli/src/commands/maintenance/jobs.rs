@@ -10,6 +10,7 @@ use zograph::maintenance::{
     BranchRequest, JobAccepted, JobInfo, JobProgress, JobState, ListJobsResponse,
 };
 use zograph::{Error, ErrorCode};
+use zograph_store::boxed_future;
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
 use crate::output::{escape_controls, format_table};
@@ -68,6 +69,7 @@ impl WaitArgument {
     }
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let job = match command {
         Command::List { branch: BranchArgument { branch } } => {

@@ -14,6 +14,7 @@ use zograph::maintenance::{
     VersionAtRequest, VersionAtResponse,
 };
 use zograph::{Error, ErrorCode};
+use zograph_store::boxed_future;
 
 use self::jobs::WaitArgument;
 use super::{BranchArgument, Client, Output, Result, Subcommand};
@@ -94,6 +95,7 @@ pub(super) enum Command {
     Job(jobs::Command),
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
         Command::Compact {

@@ -5,6 +5,7 @@ use zograph::maintenance::{
     CreatePinRequest, ListPinsRequest, ListPinsResponse, PinInfo, ReleasePinRequest,
     RenewPinRequest,
 };
+use zograph_store::boxed_future;
 
 use super::{BranchArgument, Client, Output, Result, Subcommand, parse_seconds};
 use crate::output::format_table;
@@ -46,6 +47,7 @@ pub(crate) enum Command {
     },
 }
 
+#[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     match command {
         Command::Create { branch: BranchArgument { branch }, version, retention_s } => {

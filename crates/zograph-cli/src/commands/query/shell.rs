@@ -14,6 +14,7 @@ use rustyline::validate::Validator;
 use rustyline::{CompletionType, Config, Editor, Helper};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use zograph::query::{QueryRequest, split_statements};
+use zograph_store::boxed_future;
 
 use super::{parse_parameter, run_statement};
 use crate::client::Client;
@@ -112,6 +113,7 @@ struct Shell<'a> {
     is_interrupted: bool,
 }
 
+#[boxed_future]
 pub(super) async fn run_shell(
     template: QueryRequest,
     client: &Client,

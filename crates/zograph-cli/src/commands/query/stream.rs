@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use zograph::query::QueryRequest;
 use zograph::stream::{ARROW_MESSAGE_MARKER, QueryStreamRequest, StreamFormat};
+use zograph_store::boxed_future;
 
 use super::{format_row_count, format_rows};
 use crate::client::{Client, Record, ResultStream};
@@ -38,6 +39,7 @@ struct Batch<Rows> {
     rows: Rows,
 }
 
+#[boxed_future]
 pub(super) async fn print_stream(
     request: QueryRequest,
     format: ResultFormat,

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_graph::run_concurrently;
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 use zograph_table::MAX_BATCH_BYTES;
 
 use super::TablePair;
@@ -47,6 +47,7 @@ impl<'a> PairReader<'a> {
 
     /// Returns the next keys with their encoded rows, or `None` at the end. The caller expects to
     /// need `row_count` more rows, so a short diff does not pay for the reads of a long one.
+    #[boxed_future]
     pub(super) async fn read_page(
         &mut self,
         row_count: usize,

@@ -13,6 +13,7 @@ use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, Run, TreeId};
 
 use super::{
@@ -117,6 +118,7 @@ pub(super) fn create_changed_table_error(table: &TableSchema) -> Error {
 }
 
 impl MergePlan {
+    #[boxed_future]
     pub(in crate::branches) async fn evaluate(
         mut self,
         transaction: &mut Transaction,
@@ -160,6 +162,7 @@ impl MergePlan {
 
     /// Checks what the plan assumes about the target's schema, its conflicts and its lineage, and
     /// returns that lineage.
+    #[boxed_future]
     pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
@@ -206,6 +209,7 @@ impl MergePlan {
 
     /// Returns the keys of `table` that were written after `checked_version`, and makes `transaction`
     /// depend on the whole table. Fails as a stale plan if some changes have left no entry.
+    #[boxed_future]
     pub(super) async fn list_concurrent_keys(
         &self,
         transaction: &Transaction,
@@ -246,6 +250,7 @@ impl MergePlan {
     }
 
     /// Returns the changes that the plan or its job has for `keys` of the table `id`.
+    #[boxed_future]
     pub(super) async fn find_changes(
         &self,
         snapshot: &Snapshot,
@@ -278,6 +283,7 @@ impl MergePlan {
     }
 
     /// Adds those of `rows` that have to be merged again to the changes of their tables.
+    #[boxed_future]
     pub(super) async fn add_concurrent_changes(
         &mut self,
         snapshot: &Snapshot,

@@ -11,7 +11,7 @@ use zograph_graph::{
     IndexState, Schema, TableId, TableSchema, create_row_error, run_concurrently,
     run_sorted_lookups,
 };
-use zograph_store::Task;
+use zograph_store::{Task, boxed_future};
 
 use super::{
     base::Base,
@@ -422,6 +422,7 @@ impl<'a> SideChanges<'a> {
     }
 
     /// Returns what [`Self::read_page`] would for the keys of `rows`, with the kept side's rows.
+    #[boxed_future]
     pub(super) async fn finish_rows(
         &self,
         plan: &TablePlan,
@@ -459,6 +460,7 @@ impl<'a> SideChanges<'a> {
     }
 
     /// Reads the next changes of a table, possibly none. Returns `None` at the end of `keys`.
+    #[boxed_future]
     pub(super) async fn read_page(
         &self,
         plan: &TablePlan,
@@ -484,6 +486,7 @@ impl<'a> SideChanges<'a> {
     }
 
     /// Returns whether all tables together have at most `limit` keys to examine.
+    #[boxed_future]
     pub(super) async fn has_at_most(&self, limit: usize) -> Result<bool> {
         let mut count = 0;
         for plan in &self.tables {

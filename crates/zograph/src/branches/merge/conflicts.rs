@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zograph_commit::{Error, ErrorCode, Result};
+use zograph_store::boxed_future;
 
 use super::{changes::KeptSide, policy::Policy};
 use crate::{
@@ -100,6 +101,7 @@ pub(super) struct ConflictPage {
 }
 
 impl ConflictPage {
+    #[boxed_future]
     pub(super) async fn from_request(
         database: &Database,
         options: &WriteOptions,

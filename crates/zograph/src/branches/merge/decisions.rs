@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{TableId, run_sorted_lookups};
+use zograph_store::boxed_future;
 use zograph_table::{MAX_BATCH_BYTES, MemoryClass, Reservation};
 
 use super::{
@@ -144,6 +145,7 @@ impl Decisions {
 
 impl SideChanges<'_> {
     /// Returns the decision that covers the row `key`, whose change has no winner yet.
+    #[boxed_future]
     pub(super) async fn find_winner(
         &self,
         plan: &TablePlan,
@@ -229,6 +231,7 @@ impl ChangePages<'_> {
 
     /// Like [`Self::read_page`] with the kept side's rows, for a caller that reads a large merge to
     /// its end. It reads ahead, so a caller uses only one of the two.
+    #[boxed_future]
     pub(super) async fn read_rows(&mut self) -> Result<Option<Vec<MergeInput>>> {
         let (side, plan) = (self.side, self.plan);
         let tables = side.list_table_states(plan);
@@ -254,6 +257,7 @@ impl ChangePages<'_> {
     }
 
     /// Reads the next changes, possibly none. Returns `None` at the end.
+    #[boxed_future]
     pub(super) async fn read_page(
         &mut self,
         key_count: usize,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_sorted_lookups};
+use zograph_store::boxed_future;
 
 use super::{
     apply::{ConcurrentRows, MergePlan, create_changed_table_error, create_stale_plan_error},
@@ -199,6 +200,7 @@ impl MergePlan {
     /// the next plan finds the conflict. `checked` is the snapshot of that version, if available.
     ///
     /// Returns the rows that those commits have deleted from tables that lose a column.
+    #[boxed_future]
     pub(super) async fn check_drops(
         &self,
         transaction: &Transaction,

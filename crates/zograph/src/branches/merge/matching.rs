@@ -6,6 +6,7 @@
 
 use zograph_commit::Result;
 use zograph_graph::{IdTranslator, Identity, Schema, TableSchema};
+use zograph_store::boxed_future;
 
 use super::{
     changes::MergeStates,
@@ -128,6 +129,7 @@ impl MergeStates {
     }
 
     /// Fails with conflicts if the identities do not match the objects of the sides one to one.
+    #[boxed_future]
     pub(super) async fn check_matching(&self, database: &Database) -> Result<()> {
         let conflicts = &mut Conflicts::new(OnConflict::Fail);
         if let Some((table, column)) = self.source.find_ambiguous_object() {

@@ -30,6 +30,7 @@ use bytes::Bytes;
 use zograph_commit::{
     Error, ErrorCode, JobRequest, Result, Snapshot, Transaction, compute_digest, format::encode_row,
 };
+use zograph_store::boxed_future;
 
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
 use self::{
@@ -98,6 +99,7 @@ impl Database {
     ///
     /// Unresolved conflicts are an error with a list of [`MergeConflict`](super::MergeConflict)
     /// under `conflicts` in its details. A large merge is a job, and this call waits for it.
+    #[boxed_future]
     pub async fn merge_branch(&self, request: MergeRequest) -> Result<MergeResponse> {
         let MergeRequest {
             branch,
@@ -129,6 +131,7 @@ impl Database {
 
     /// Undoes one commit as a new commit. Later changes to the same properties are conflicts, which
     /// are reported as by [`Self::merge_branch`].
+    #[boxed_future]
     pub async fn revert_commit(&self, request: RevertRequest) -> Result<MergeResponse> {
         let RevertRequest {
             branch,

@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_graph::{Record, TableId, TableSchema, run_sorted_lookups};
+use zograph_store::boxed_future;
 
 use super::{
     changes::{SideChanges, TablePlan},
@@ -396,6 +397,7 @@ impl SideChanges<'_> {
     }
 
     /// Reports the rows whose own resolution the decision about their owner overrides.
+    #[boxed_future]
     pub(super) async fn report_overridden_rows(&self, conflicts: &mut Conflicts) -> Result<()> {
         const REASON: &str = "has a resolution that cannot be applied: its owner and all rows of \
                               that owner come from the other side";

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::{Error, Job, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, TableId, TableSchema};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::{apply::MergePlan, conflicts::Conflicts};
@@ -26,6 +27,7 @@ struct RunCheck {
 
 impl MergePlan {
     /// `deleting_tables` are those of which the runs delete a row.
+    #[boxed_future]
     pub(super) async fn check_runs(
         &self,
         kept: &Snapshot,

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use zograph_commit::Result;
 use zograph_graph::{Direction, TableSchema, run_concurrently, run_sorted_lookups};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{
@@ -32,6 +33,7 @@ impl SideChanges<'_> {
     /// Adds the conflicts of all rows to `conflicts`, and returns the names of the changed tables.
     /// Dangling references are examined only if no other conflict remains, because they depend on
     /// how those are resolved.
+    #[boxed_future]
     pub(super) async fn run_survey(&mut self, conflicts: &mut Conflicts) -> Result<Survey> {
         let mut resolver = ReferenceResolver::default();
         resolver.claim_resolved_rows(self).await?;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer};
 
 use super::{
@@ -274,6 +275,7 @@ enum KeySource {
 
 impl UnitKeys<'_> {
     /// Returns the next keys, possibly none, or `None` at the end.
+    #[boxed_future]
     pub(super) async fn read_page(&mut self) -> Result<Option<Vec<Bytes>>> {
         let (table, mut keys) = (self.table, Vec::new());
         match &mut self.source {
@@ -456,6 +458,7 @@ impl SideChanges<'_> {
 
     /// Resolves or reports the conflicting units, and returns those that it has examined. It sets
     /// `has_unlisted_units` if it omits some without a conflict.
+    #[boxed_future]
     pub(super) async fn decide_units(&mut self, conflicts: &mut Conflicts) -> Result<UnitHashes> {
         let (mut hashes, mut winners) = (UnitHashes::default(), Winners::default());
         let mut has_unlisted_units = false;
@@ -509,6 +512,7 @@ impl MergePlan {
 
     /// Lists what commits after `checked_version` have changed of the units and rows of `units`, and
     /// of the owners that the plan changes. `checked` is the snapshot of that version, if available.
+    #[boxed_future]
     pub(super) async fn list_changed_units(
         &self,
         transaction: &Transaction,

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{Direction, Graph, run_concurrently, run_sorted_lookups};
+use zograph_store::boxed_future;
 use zograph_table::MemoryClass;
 
 use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
@@ -46,6 +47,7 @@ impl ScipImport {
 
 impl LoadWrite {
     /// Commits `import` if it is small. Returns `None` if it needs a job; nothing is committed then.
+    #[boxed_future]
     pub(in crate::load) async fn commit_small_import(
         &mut self,
         import: &Arc<ScipImport>,

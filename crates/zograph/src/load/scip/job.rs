@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use zograph_commit::{Result, Transaction};
 use zograph_formats::scip::{FileGraph, ScipTable};
 use zograph_graph::{Direction, Precondition, SortOrder, TableSchema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, ScanOptions};
 
 use super::{ScipImport, encode_changed_file, is_prunable};
@@ -57,6 +58,7 @@ struct ImportJob {
 }
 
 /// Uploads the rows that differ from the base snapshot.
+#[boxed_future]
 pub(in crate::load) async fn build_import_plan(
     context: &Arc<LoadContext>,
     import: Arc<ScipImport>,

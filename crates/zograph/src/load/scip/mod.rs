@@ -21,6 +21,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::{FileGraph, ScipIndex, ScipTable};
 use zograph_formats::{DecodeMemory, Input};
 use zograph_graph::{Direction, Record, TableSchema};
+use zograph_store::boxed_future;
 
 pub(super) use self::commit::FileCommit;
 pub use self::commit::MAX_SMALL_INDEX_BYTES;
@@ -38,6 +39,7 @@ pub(super) struct ScipImport {
 }
 
 impl ScipImport {
+    #[boxed_future]
     pub(super) async fn open(
         database: &Database,
         input: Input,

@@ -9,6 +9,7 @@ use zograph_graph::{
     Direction, Mutation, OWNER_INDEX_NAME, OwnerDefinition, Ownership, Precondition, Schema,
     TableDefinition, TableSchema, quote_name,
 };
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use crate::load::view::TreeView;
@@ -93,6 +94,7 @@ async fn find_pending_cleanup(
 impl LoadWrite {
     /// Commits what the tables with `prefix` need, and returns a snapshot that has it. Returns `None`
     /// if they need an upgrade, which takes a job, and `may_upgrade` is false.
+    #[boxed_future]
     pub(in crate::load) async fn prepare_tables(
         &mut self,
         prefix: &str,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableSchema, run_sorted_lookups};
 use zograph_query::{Environment, Limits};
+use zograph_store::boxed_future;
 use zograph_table::{Cell, Entry};
 
 use super::dependents::{convert_limit_error, list_dependent_tables};
@@ -59,6 +60,7 @@ impl PreparedUpdate {
     }
 
     /// Makes the effects those of the statement at `snapshot`, or fails with a conflict.
+    #[boxed_future]
     pub(super) async fn advance_to(
         mut self,
         job: Arc<WriteJob>,
@@ -175,6 +177,7 @@ impl PreparedUpdate {
     }
 
     /// Subtracts the `cells` that the runs have for the changed `rows` of `table` from the counts.
+    #[boxed_future]
     pub(super) async fn withdraw_rows(
         &mut self,
         table: &TableSchema,

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use zograph_commit::{Job, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, run_concurrently};
+use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
 
 use super::{Bounds, PreparedUpdate, create_conflict_error};
@@ -48,6 +49,7 @@ fn is_in_bounds(bounds: &[Bounds], key: &Bytes) -> bool {
 
 impl PreparedUpdate {
     /// Adds `reads`, whose ranges are sorted and disjoint.
+    #[boxed_future]
     pub(super) async fn add_reads(
         &mut self,
         job: &Job,
@@ -96,6 +98,7 @@ impl PreparedUpdate {
     }
 
     /// Fails if a read has changed, or if more than `max_lookup_count` changes are near the reads.
+    #[boxed_future]
     pub(super) async fn validate_reads(
         &self,
         transaction: &Transaction,

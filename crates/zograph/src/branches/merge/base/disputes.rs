@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
+use zograph_store::boxed_future;
 
 use super::{BaseInputs, KnownValues, MergedBase};
 use crate::branches::{
@@ -129,6 +130,7 @@ impl MergedBase {
     }
 
     /// Reads the changes of both bases since their own base.
+    #[boxed_future]
     pub(super) async fn find_disputes(&self) -> Result<Disputes> {
         let (mut disputes, mut paths) = (Disputes::default(), Vec::new());
         let Some(base) = &self.base else { return Ok(disputes) };

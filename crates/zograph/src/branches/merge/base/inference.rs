@@ -7,6 +7,7 @@
 use tokio::sync::OnceCell;
 use zograph_commit::{ErrorCode, Result, format::WriteRecord};
 use zograph_graph::{Identity, TableSchema};
+use zograph_store::boxed_future;
 
 use crate::{
     CommitKind, Database,
@@ -37,6 +38,7 @@ impl OwnCommits {
     }
 
     /// Returns whether these commits certainly left the row `key` of `table` as it was.
+    #[boxed_future]
     pub(super) async fn preserve_row(
         &self,
         database: &Database,

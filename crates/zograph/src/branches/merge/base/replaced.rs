@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use zograph_commit::Result;
 use zograph_graph::{Identity, Schema, TableSchema};
+use zograph_store::boxed_future;
 
 use super::MergedBase;
 use crate::branches::merge::{conflicts::Sides, drops::DroppedItem, rows::BaseValue};
@@ -74,6 +75,7 @@ pub(super) fn has_item(schema: &Schema, item: DroppedItem) -> bool {
 
 impl MergedBase {
     /// Makes `value`, the row `key` of `table`, ambiguous where a replaced object has a value.
+    #[boxed_future]
     pub(super) async fn mark_replaced_values(
         &self,
         table: &TableSchema,

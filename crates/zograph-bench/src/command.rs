@@ -26,7 +26,7 @@ pub struct Arguments {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
-    /// Open-loop commits on one branch, with optional reads, committer faults and overload.
+    /// Open-loop commits on one branch, with optional reads, agents, committer faults and overload.
     Commits(commits::CommitsOptions),
     /// Small commits alone, and then beside each of several disturbing workloads.
     Neighbours(neighbours::NeighboursOptions),

@@ -9,7 +9,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{Method, Request, header};
 use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use serde::de::DeserializeOwned;
+use serde::Deserialize;
 use serde_json::Value;
 
 use crate::connector::LocalListeners;
@@ -142,7 +142,7 @@ impl Response {
     }
 
     /// Parses the body of a successful response; any other status is an error.
-    pub(crate) fn parse<T: DeserializeOwned>(&self) -> Result<T> {
+    pub(crate) fn parse<'a, T: Deserialize<'a>>(&'a self) -> Result<T> {
         ensure!(self.is_success(), "{}", self.describe());
         serde_json::from_slice(&self.body).with_context(|| self.describe())
     }

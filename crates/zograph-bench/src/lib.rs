@@ -5,6 +5,7 @@
 // This crate measures real processes in real time, and never runs in the simulator.
 #![allow(clippy::disallowed_methods)]
 
+mod agents;
 mod api;
 mod check;
 mod cluster;

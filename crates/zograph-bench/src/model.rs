@@ -8,6 +8,18 @@ use crate::workload::Change;
 /// The values of one group's rows, by target and ordinal.
 type Rows = BTreeMap<(u32, u32), i64>;
 
+const NODE_ROW_KEY: (u32, u32) = (0, 0);
+
+/// The value of one row before and after a change; `None` if the row is absent.
+#[derive(Clone, Copy)]
+pub(crate) struct RowChange {
+    pub group: Group,
+    pub target: u32,
+    pub ordinal: u32,
+    pub before: Option<i64>,
+    pub after: Option<i64>,
+}
+
 pub(crate) struct Model<'a> {
     dataset: &'a Dataset,
     changed_groups: HashMap<Group, Rows>,
@@ -34,19 +46,38 @@ impl<'a> Model<'a> {
         self.list_members(group, 1).iter().any(|member| member.value >= revision)
     }
 
-    pub(crate) fn apply_change(&mut self, change: &Change) {
-        let rows = self.track_group(change.get_group());
+    /// Applies `change`, and passes each row whose value it changes to `observe_row`.
+    pub(crate) fn apply_change(&mut self, change: &Change, mut observe_row: impl FnMut(RowChange)) {
+        let group = change.get_group();
+        let rows = self.track_group(group);
+        let mut set_value = |rows: &mut Rows, key @ (target, ordinal), after| {
+            let before = match after {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+            if before != after {
+                observe_row(RowChange { group, target, ordinal, before, after });
+            }
+        };
         match change {
             Change::RequireRevisionBelow(..) => {}
-            Change::InsertIfAbsent(_, member) => {
-                rows.entry((member.target, member.ordinal)).or_insert(member.value);
+            Change::InsertIfAbsent(_, member)
+                if rows.contains_key(&(member.target, member.ordinal)) => {}
+            Change::Upsert(_, member) | Change::InsertIfAbsent(_, member) => {
+                set_value(rows, (member.target, member.ordinal), Some(member.value));
             }
-            Change::Upsert(_, member) => {
-                rows.insert((member.target, member.ordinal), member.value);
+            Change::Increment(_) => {
+                let value = rows.get(&NODE_ROW_KEY).map(|value| value + 1);
+                set_value(rows, NODE_ROW_KEY, value);
             }
-            Change::Increment(_) => rows.values_mut().for_each(|value| *value += 1),
-            Change::DeleteNode(_) => rows.clear(),
-            Change::ReplaceEdges(_, members) => *rows = collect_rows(members),
+            Change::DeleteNode(_) => set_value(rows, NODE_ROW_KEY, None),
+            Change::ReplaceEdges(_, members) => {
+                let new_rows = collect_rows(members);
+                let keys: Vec<_> = rows.keys().chain(new_rows.keys()).copied().collect();
+                for key in keys {
+                    set_value(rows, key, new_rows.get(&key).copied());
+                }
+            }
         }
     }
 

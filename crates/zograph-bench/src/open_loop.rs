@@ -31,6 +31,10 @@ pub(crate) struct Sample<T> {
 }
 
 impl<T> Sample<T> {
+    pub(crate) fn with_result<U>(&self, result: U) -> Sample<U> {
+        Sample { scheduled: self.scheduled, lag: self.lag, latency: self.latency, result }
+    }
+
     pub(crate) fn get_completion_time(&self) -> Instant {
         self.scheduled + self.latency
     }

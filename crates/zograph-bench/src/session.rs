@@ -12,10 +12,12 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
+use crate::agents::feed::FeedRecord;
+use crate::agents::queries::QueryRecord;
 use crate::api::{Api, Attempts, Exchange, ReadResponse, Receipt, RetryPolicy};
 use crate::cluster::{Cluster, ClusterOptions, Link};
 use crate::dataset::populate::{self, LoadInput, LoadResult};
-use crate::dataset::{Dataset, Group, JsonRow};
+use crate::dataset::{Dataset, Group, JsonRow, mix_bits};
 use crate::http::{Response, encode_body};
 use crate::open_loop::{Sample, Schedule, run_open_loop};
 use crate::report::Report;
@@ -45,7 +47,7 @@ pub(crate) struct SessionOptions {
     /// 120 bytes per row.
     #[arg(long, default_value_t = 150_000_000, help_heading = "Data")]
     pub rows_per_load: u64,
-    /// Index the names of symbols. Indexer commits imply this.
+    /// Index the names of symbols. Indexer commits and queries by name imply this.
     #[arg(long, help_heading = "Data")]
     pub name_index: bool,
     /// Read back at most this many changed rows, chosen at random.
@@ -129,6 +131,7 @@ pub(crate) struct Session {
     observations: Mutex<Observations>,
     /// The highest version of `main` that any response has named.
     observed_version: AtomicU64,
+    next_notes_seed: AtomicU64,
     is_populated: bool,
 }
 
@@ -179,6 +182,7 @@ impl Session {
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             observations: Mutex::default(),
             observed_version: AtomicU64::new(0),
+            next_notes_seed: AtomicU64::new(mix_bits(seed)),
         }))
     }
 
@@ -206,6 +210,11 @@ impl Session {
         Write::new(kind, self.generate_seed())
     }
 
+    /// Consecutive seeds give disjoint keys, so the merges of two agents never conflict.
+    pub(crate) fn generate_notes_write(&self) -> Write {
+        Write::new(WriteKind::Notes, self.next_notes_seed.fetch_add(1, Ordering::Relaxed))
+    }
+
     pub(crate) fn create_schedule(&self, rate: f64, duration: Duration) -> Schedule {
         Schedule { rate, duration, seed: self.generate_seed(), stop: CancellationToken::new() }
     }
@@ -214,7 +223,7 @@ impl Session {
         self.observations.lock().violations.push(violation);
     }
 
-    fn record_write(&self, write: Write, outcome: WriteOutcome) {
+    pub(crate) fn record_write(&self, write: Write, outcome: WriteOutcome) {
         if let WriteOutcome::Committed(version) = outcome {
             self.observed_version.fetch_max(version, Ordering::SeqCst);
         }
@@ -364,6 +373,28 @@ impl Session {
         })
     }
 
+    pub(crate) fn check_version(
+        &self,
+        version: u64,
+        allowed_versions: std::ops::RangeInclusive<u64>,
+    ) {
+        if !allowed_versions.contains(&version) {
+            self.add_violation(format!(
+                "stale read: version {version} is outside {allowed_versions:?}"
+            ));
+        }
+    }
+
+    pub(crate) fn record_query(&self, record: QueryRecord) {
+        self.observed_version.fetch_max(record.version, Ordering::SeqCst);
+        self.observations.lock().queries.push(record);
+    }
+
+    /// The calls must be in the order of versions.
+    pub(crate) fn record_feed_commit(&self, record: FeedRecord) {
+        self.observations.lock().feed_commits.push(record);
+    }
+
     /// Records the answer to a read of `group`, and returns whether it succeeded. It must have
     /// `result_count` results, and only the first may have rows.
     pub(crate) fn record_read(
@@ -378,11 +409,7 @@ impl Session {
                 if results.len() == result_count
                     && results.iter().skip(1).all(|absent| absent.rows.is_empty()) =>
             {
-                if !allowed_versions.contains(&version) {
-                    self.add_violation(format!(
-                        "stale read: version {version} is outside {allowed_versions:?}"
-                    ));
-                }
+                self.check_version(version, allowed_versions);
                 self.observed_version.fetch_max(version, Ordering::SeqCst);
                 self.record_rows(group, version, &results[0].rows);
                 return true;

@@ -47,8 +47,12 @@ fn push_digits(output: &mut String, value: u64, digit_count: u32) {
 }
 
 /// Appends `word_count` pseudorandom words that depend on `seed` only.
-pub(super) fn push_words(output: &mut String, seed: u64, word_count: u32) {
-    let bits = mix_bits(seed);
+fn push_words(output: &mut String, seed: u64, word_count: u32) {
+    push_coded_words(output, mix_bits(seed), word_count);
+}
+
+/// Appends one word for each of the lowest `word_count` groups of 6 `bits`.
+pub(super) fn push_coded_words(output: &mut String, bits: u64, word_count: u32) {
     for position in 0..word_count {
         if position > 0 {
             output.push('_');
@@ -64,12 +68,26 @@ fn push_component(output: &mut String, prefix: &str, path: u64, digit_count: u32
     push_words(output, path ^ (u64::from(digit_count + word_count) << 56), word_count);
 }
 
+pub(crate) const SYMBOLS_PER_PACKAGE: u32 = 1 << 12;
+
+fn push_package(output: &mut String, symbol_index: u64) {
+    let package_index = symbol_index / u64::from(SYMBOLS_PER_PACKAGE);
+    push_component(output, "scip-python python p", package_index, 5, 1);
+}
+
+/// Returns the prefix of the keys of all symbols in the package of `symbol_index`.
+pub(crate) fn build_package_prefix(symbol_index: u32) -> String {
+    let mut prefix = String::new();
+    push_package(&mut prefix, symbol_index.into());
+    prefix
+}
+
 impl KeyShape {
     /// Appends the key of row `index`, which must be below 2^32.
     pub(crate) fn push_key(self, output: &mut String, index: u64) {
         match self {
             Self::Symbol => {
-                push_component(output, "scip-python python p", index >> 12, 5, 1);
+                push_package(output, index);
                 push_component(output, " `m", index >> 8, 1, 3);
                 push_component(output, "`/C", index >> 4, 1, 2);
                 push_component(output, "#f", index, 1, 1 + u32::from(mix_bits(index) >> 62 == 0));

@@ -12,8 +12,8 @@ use rand_distr::{StandardNormal, Zipf};
 use serde_json::{Value, json};
 
 use self::keys::KeyShape;
-pub(crate) use self::keys::mix_bits;
-pub(crate) use self::rows::{JsonRow, Key};
+pub(crate) use self::keys::{SYMBOLS_PER_PACKAGE, build_package_prefix, mix_bits};
+pub(crate) use self::rows::{JsonRow, Key, build_initial_name, compute_name_code};
 
 /// Small tables keep this many rows at any scale, so that every write finds distinct keys.
 const MIN_NODE_COUNT: u64 = 64;

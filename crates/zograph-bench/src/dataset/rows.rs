@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::keys::{KeyShape, push_words};
+use super::keys::{KeyShape, mix_bits, push_coded_words};
 use super::{Dataset, Group, Member, TableIndex, TableKind};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,10 +36,24 @@ pub(crate) struct JsonRow {
 /// Only an indexer commit writes a revision of at least this value.
 const MIN_GENERATION: i64 = 1 << 40;
 
-/// Each indexer commit changes the name of a node, and so its index entry. Other writes keep it.
-fn push_name(output: &mut String, group: Group, revision: i64) {
+const WORDS_PER_NAME: u32 = 4;
+
+/// Returns a number that is equal exactly for equal names. Each indexer commit changes the name of
+/// a node, and so its index entry. Other writes keep it.
+pub(crate) fn compute_name_code(group: Group, revision: i64) -> u32 {
     let generation = if revision >= MIN_GENERATION { revision.cast_unsigned() } else { 0 };
-    push_words(output, (u64::from(group.table) << 32 | u64::from(group.index)) ^ generation, 4);
+    let seed = (u64::from(group.table) << 32 | u64::from(group.index)) ^ generation;
+    mix_bits(seed) as u32 % (1 << (6 * WORDS_PER_NAME))
+}
+
+fn push_name(output: &mut String, group: Group, revision: i64) {
+    push_coded_words(output, compute_name_code(group, revision).into(), WORDS_PER_NAME);
+}
+
+pub(crate) fn build_initial_name(group: Group) -> String {
+    let mut name = String::new();
+    push_name(&mut name, group, 0);
+    name
 }
 
 impl Dataset {

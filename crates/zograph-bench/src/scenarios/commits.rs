@@ -1,4 +1,4 @@
-//! Open-loop commits on `main`, with optional reads, committer faults and overload.
+//! Open-loop commits on `main`, with optional reads, agents, committer faults and overload.
 
 use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
@@ -10,6 +10,8 @@ use super::overload::{OverloadClients, add_overload};
 use super::takeovers::count_epochs;
 use super::timeline::add_timeline;
 use super::{add_writes, parse_interval, parse_rate, parse_seconds, wait_for_start};
+use crate::agents::AgentOptions;
+use crate::agents::feed::Subscribers;
 use crate::api::RetryPolicy;
 use crate::http::PROXY_TIMEOUT;
 use crate::meter::Meter;
@@ -63,11 +65,14 @@ pub(crate) struct CommitsOptions {
     #[command(flatten)]
     failover: FailoverOptions,
     #[command(flatten)]
+    agents: AgentOptions,
+    #[command(flatten)]
     session: SessionOptions,
 }
 
 pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
-    options.session.name_index |= options.kind == WriteKind::Indexer;
+    options.session.name_index |=
+        options.kind == WriteKind::Indexer || options.agents.needs_name_index();
     let CommitsOptions { rate, duration, kind, read_rate, .. } = options;
     let fault = options.failover.fault;
     let overload_rate = options.overload_rates.iter().copied().fold(0.0, f64::max);
@@ -77,7 +82,8 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
     );
     ensure!(rate > 0.0, "--rate must be above 0");
     let links = fault.map_or(&[][..], |fault| fault.get_link_failure().0);
-    let session = Session::start(&options.session, links, rate + read_rate + overload_rate).await?;
+    let peak_rate = rate + read_rate + overload_rate + options.agents.query_rate;
+    let session = Session::start(&options.session, links, peak_rate).await?;
     let default_delay = if fault.is_some() { FAULT_RESEND_DELAY } else { PROXY_TIMEOUT };
     let resend_delay = options.resend_delay.unwrap_or(default_delay);
     let policy = RetryPolicy {
@@ -90,6 +96,7 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
         overload_clients =
             Some(OverloadClients::connect(&session, options.overload_client_count.get()).await?);
     }
+    let subscribers = Subscribers::start(&session, options.agents.subscriber_count, policy).await?;
     wait_for_start(options.start_time, options.warm_up).await?;
 
     // The load has no pause after the warm-up, which would hide a backlog.
@@ -101,6 +108,7 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
         Ok(tokio::join!(
             session.run_writes(kind, write_schedule, policy),
             session.run_reads(ReadKind::Mixed, None, read_schedule, policy),
+            options.agents.run_traffic(&session, options.warm_up + duration, policy),
         ))
     };
     let run_overload = async {
@@ -120,7 +128,7 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
         let faults = options.failover.inject_faults(cluster, start + duration, &mut report).await?;
         anyhow::Ok((counters, faults))
     };
-    let ((all_writes, all_reads), periods, ((meter, epoch_count), faults)) =
+    let ((all_writes, all_reads, agent_samples), periods, ((meter, epoch_count), faults)) =
         tokio::try_join!(run_load, run_overload, control_measurement)?;
 
     let writes = &all_writes[count_scheduled_before(&all_writes, start)..];
@@ -132,11 +140,18 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
     add_writes(&mut report, "commit", writes);
     add_timeline(&mut report, &all_writes, options.timeline_window);
     report.add_stream("read", reads);
-    options.failover.report_requests(cluster, &faults, writes, reads, &mut report)?;
+    agent_samples.add_figures(&mut report, start..start + duration);
+    let mut reads_and_queries = agent_samples.select_queries(None, start..start + duration);
+    reads_and_queries.extend_from_slice(reads);
+    reads_and_queries.sort_by_key(|sample| sample.scheduled);
+    options.failover.report_requests(cluster, &faults, writes, &reads_and_queries, &mut report)?;
     add_overload(&mut report, writes, &periods);
     meter.finish(cluster, "commit", commit_count, &mut report).await;
     if fault.is_none() {
         report.add_number("committer_changes", count_epochs(cluster).await - epoch_count);
+    }
+    if let Some(subscribers) = subscribers {
+        subscribers.finish(writes, &mut report).await;
     }
     session.finish(report).await
 }

@@ -1,15 +1,19 @@
 //! Checks every answer of a benchmark against a replay of the log.
 
+mod queries;
 mod read_back;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 
 use anyhow::Result;
 
+use self::queries::QueryEvaluator;
+use crate::agents::feed::{FeedRecord, digest_change};
+use crate::agents::queries::QueryRecord;
 use crate::api::{Api, LogEntry};
-use crate::dataset::{Group, JsonRow};
-use crate::model::Model;
+use crate::dataset::{Dataset, Group, Member};
+use crate::model::{Model, RowChange};
 use crate::report::Report;
 use crate::session::{PAGE_SIZE, ReadRecord, WriteOutcome};
 use crate::workload::{Change, Workload, Write};
@@ -19,12 +23,14 @@ use crate::workload::{Change, Workload, Write};
 pub(crate) struct Observations {
     pub writes: Vec<(Write, WriteOutcome)>,
     pub reads: Vec<ReadRecord>,
+    pub queries: Vec<QueryRecord>,
+    pub feed_commits: Vec<FeedRecord>,
     /// Wrong answers that needed no replay to be noticed.
     pub violations: Vec<String>,
 }
 
 /// Summarizes a page, so that millions of reads can be kept until the replay.
-pub(crate) fn digest_rows(rows: &[JsonRow]) -> u64 {
+pub(crate) fn digest_rows(rows: &[impl Hash]) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
     rows.hash(&mut hasher);
     hasher.finish()
@@ -50,16 +56,16 @@ pub(crate) fn index_log<'a>(
     versions
 }
 
-/// Checks the observations against `log`, and returns the model at the last version.
-fn replay_log<'a>(
-    workload: &'a Workload,
+/// Checks that `log` has each acknowledged write at its version, and no refused one.
+fn check_write_outcomes(
+    workload: &Workload,
     log: &[LogEntry],
-    observations: &mut Observations,
-) -> Model<'a> {
-    let Observations { writes, reads, violations } = observations;
-    let mut model = Model::new(&workload.dataset);
+    writes: &[(Write, WriteOutcome)],
+    model: &mut Model,
+    violations: &mut Vec<String>,
+) {
     let versions = index_log(log, violations);
-    for &(write, outcome) in writes.iter() {
+    for &(write, outcome) in writes {
         let write_id = write.format_id();
         match (outcome, versions.get(write_id.as_str()).copied()) {
             (WriteOutcome::Committed(version), logged) if logged != Some(version) => violations
@@ -78,11 +84,32 @@ fn replay_log<'a>(
             _ => {}
         }
     }
+}
+
+/// Checks the observations against `log`, and returns the model at the last version.
+fn replay_log<'a>(
+    workload: &'a Workload,
+    log: &[LogEntry],
+    observations: &mut Observations,
+) -> Model<'a> {
+    let Observations { writes, reads, queries, feed_commits, violations } = observations;
+    let mut model = Model::new(&workload.dataset);
+    check_write_outcomes(workload, log, writes, &mut model, violations);
     reads.sort_unstable_by_key(|read| (read.version, read.group));
     let mut remaining_reads =
         reads.chunk_by(|a, b| (a.version, a.group) == (b.version, b.group)).peekable();
+    queries.sort_unstable_by_key(|record| record.version);
+    let mut remaining_queries = queries.iter().peekable();
+    let mut remaining_feed_commits = feed_commits.iter().peekable();
+    let replaced_files =
+        if queries.is_empty() { HashSet::new() } else { find_replaced_files(workload, log) };
+    let mut evaluator =
+        QueryEvaluator::new(workload, queries.iter().map(|record| record.query), &replaced_files);
     let mut generations = BTreeSet::new();
     for entry in log {
+        let feed_commit =
+            remaining_feed_commits.next_if(|record| record.entry.version <= entry.version);
+        let mut feed_digest = 0_u64;
         if let Some(write) = Write::parse_id(&entry.write_id) {
             for change in workload.generate_changes(write) {
                 if model.is_failed_guard(&change) {
@@ -92,7 +119,25 @@ fn replay_log<'a>(
                 if let Change::RequireRevisionBelow(file, generation) = change {
                     generations.insert((file, generation));
                 }
-                model.apply_change(&change);
+                model.apply_change(&change, |row| {
+                    evaluator.apply_row_change(row);
+                    if feed_commit.is_some() {
+                        feed_digest =
+                            feed_digest.wrapping_add(digest_row_change(&workload.dataset, row));
+                    }
+                });
+            }
+        }
+        if feed_commit.is_some_and(|record| record.entry != *entry || record.digest != feed_digest)
+        {
+            violations.push(format!("wrong feed: version {} differs from the log", entry.version));
+        }
+        while let Some(&QueryRecord { query, version, digest }) =
+            remaining_queries.next_if(|record| record.version <= entry.version)
+        {
+            if digest != digest_rows(&evaluator.evaluate_query(&model, query)) {
+                let (text, value) = (query.build_text(), query.build_parameter(workload));
+                violations.push(format!("wrong query: {text} with {value:?} at version {version}"));
             }
         }
         while let Some(equal_reads) =
@@ -106,12 +151,33 @@ fn replay_log<'a>(
             }
         }
     }
-    if let Some(reads) = remaining_reads.next() {
-        violations
-            .push(format!("unknown version: a read saw {}, beyond the log", reads[0].version));
+    let unknown_version = (remaining_reads.next().map(|reads| reads[0].version))
+        .or(remaining_queries.next().map(|record| record.version))
+        .or(remaining_feed_commits.next().map(|record| record.entry.version));
+    if let Some(version) = unknown_version {
+        violations.push(format!("unknown version: a read saw {version}, beyond the log"));
     }
     violations.extend(find_false_conflicts(workload, writes, &generations));
     model
+}
+
+fn digest_row_change(dataset: &Dataset, change: RowChange) -> u64 {
+    let RowChange { group, target, ordinal, before, after } = change;
+    let build_row = |value| dataset.build_row(group, Member { target, ordinal, value });
+    digest_change(
+        dataset.get_table(group.table).name,
+        [before.map(build_row), after.map(build_row)],
+    )
+}
+
+/// Returns the files whose references a commit of `log` replaces.
+fn find_replaced_files(workload: &Workload, log: &[LogEntry]) -> HashSet<u32> {
+    let writes = log.iter().filter_map(|entry| Write::parse_id(&entry.write_id));
+    let find_file = |change| match change {
+        Change::ReplaceEdges(group, _) if group.table == workload.references => Some(group.index),
+        _ => None,
+    };
+    writes.flat_map(|write| workload.generate_changes(write)).filter_map(find_file).collect()
 }
 
 /// A conflict needs a commit of the same file that was sent between the request and its response.
@@ -144,14 +210,18 @@ pub(crate) async fn verify_database(
     report.violations.append(&mut observations.violations);
     report.add("verified_log_entries", log.len());
     report.add("verified_reads", observations.reads.len());
+    report.add("verified_queries", observations.queries.len());
+    report.add("verified_feed_commits", observations.feed_commits.len());
     let version = log.last().map_or(0, |entry| entry.version);
     read_back::verify_rows(api, workload, &model, version, row_limit, report).await
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+
     use super::*;
-    use crate::dataset::Dataset;
+    use crate::agents::queries::{QUERY_MIX, Query};
     use crate::workload::WriteKind;
 
     const WRITES: [Write; 2] = [
@@ -167,12 +237,12 @@ mod tests {
         let mut log: Vec<LogEntry> = WRITES.iter().zip(1..).map(build_entry).collect();
         let change = workload.generate_changes(WRITES[1]).remove(0);
         let mut model = Model::new(&workload.dataset);
-        model.apply_change(&change);
+        model.apply_change(&change, drop);
         let digest = digest_rows(&model.build_rows(change.get_group(), PAGE_SIZE));
         let mut observations = Observations {
             writes: WRITES.into_iter().zip((1..).map(WriteOutcome::Committed)).collect(),
             reads: vec![ReadRecord { group: change.get_group(), version: 2, digest }],
-            violations: Vec::new(),
+            ..Observations::default()
         };
         damage(&mut log, &mut observations);
         replay_log(&workload, &log, &mut observations);
@@ -217,6 +287,55 @@ mod tests {
             append(log, newer);
             append(log, older);
         });
+    }
+
+    #[test]
+    fn stale_answer_is_detected_for_each_query_kind() {
+        let workload = Workload::new(Dataset::new(0.00002, 1).unwrap()).unwrap();
+        let kinds = [WriteKind::Indexer, WriteKind::ReplaceFile, WriteKind::Indexer];
+        let build_entry = |(kind, version): (&WriteKind, u64)| {
+            let write =
+                Write { kind: *kind, seed: version, generation: (1 << 50) + version as i64 };
+            LogEntry { version, write_id: write.format_id() }
+        };
+        let mut log = vec![LogEntry { version: 1, write_id: "setup".to_owned() }];
+        log.extend(kinds.iter().cycle().zip(2..=60).map(build_entry));
+        let random = &mut rand::rngs::SmallRng::seed_from_u64(1);
+        for (kind, _) in QUERY_MIX {
+            let queries: Vec<_> =
+                (0..100).map(|_| Query::sample_node(&workload, kind, random)).collect();
+            let evaluator =
+                QueryEvaluator::new(&workload, queries.iter().copied(), &HashSet::new());
+            let model = Model::new(&workload.dataset);
+            let verify_initial_rows_at = |version| {
+                let build_record = |&query| {
+                    let digest = digest_rows(&evaluator.evaluate_query(&model, query));
+                    QueryRecord { query, version, digest }
+                };
+                let queries = queries.iter().map(build_record).collect();
+                let mut observations = Observations { queries, ..Observations::default() };
+                replay_log(&workload, &log, &mut observations);
+                observations.violations.concat()
+            };
+            assert_eq!(verify_initial_rows_at(1), "", "{kind:?}");
+            assert!(verify_initial_rows_at(60).starts_with("wrong query"), "{kind:?}");
+            assert!(verify_initial_rows_at(61).starts_with("unknown version"), "{kind:?}");
+        }
+    }
+
+    #[test]
+    fn feed_commit_must_equal_its_log_entry_and_changes() {
+        let add_empty_commit = |version, write_id: String| {
+            move |log: &mut Vec<LogEntry>, observed: &mut Observations| {
+                log.push(LogEntry { version: 3, write_id: "empty".to_owned() });
+                let entry = LogEntry { version, write_id };
+                observed.feed_commits.push(FeedRecord { entry, digest: 0 });
+            }
+        };
+        assert_eq!(find_violations(add_empty_commit(3, "empty".into())), Vec::<String>::new());
+        assert_detects("wrong feed", add_empty_commit(3, "other".into()));
+        assert_detects("wrong feed", add_empty_commit(2, WRITES[1].format_id()));
+        assert_detects("unknown version", add_empty_commit(4, "empty".into()));
     }
 
     #[test]

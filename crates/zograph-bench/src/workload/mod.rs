@@ -2,6 +2,7 @@
 
 mod indexer;
 
+use std::ops::Range;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
@@ -39,6 +40,9 @@ pub(crate) enum WriteKind {
     /// 1,000 rows that are written on a fork and merged.
     #[value(skip)]
     Merge,
+    /// The notes that one agent commits on its fork. The low half of the seed selects their keys.
+    #[value(skip)]
+    Notes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +76,9 @@ enum Mutation {
 /// Rows that `Churn` and `Fragment` write. They lie beyond the initial rows and have no edges.
 const CHURN_ROW_COUNT: u32 = 10_000;
 pub(crate) const CHURN_TABLE: &str = "ConfigKey";
+const NOTES_PER_AGENT: u32 = 3;
+/// The node and its edge.
+pub(crate) const CHANGES_PER_NOTE: usize = 2;
 
 /// Returns the current generation of indexer commits: the Unix time in microseconds.
 pub(crate) fn read_generation() -> i64 {
@@ -94,6 +101,7 @@ impl Write {
             WriteKind::Churn => "churn",
             WriteKind::Fragment => "fragment",
             WriteKind::Merge => "merge",
+            WriteKind::Notes => "notes",
             WriteKind::Scatter => "scatter",
             WriteKind::Load { row_count } => return format!("{:016x}-{row_count}", self.seed),
         };
@@ -111,6 +119,7 @@ impl Write {
             "churn" => WriteKind::Churn,
             "fragment" => WriteKind::Fragment,
             "merge" => WriteKind::Merge,
+            "notes" => WriteKind::Notes,
             "scatter" => WriteKind::Scatter,
             row_count => WriteKind::Load { row_count: row_count.parse().ok()? },
         };
@@ -132,13 +141,19 @@ impl Change {
     }
 }
 
+fn sample_offsets(count: u32, random: &mut SmallRng) -> Range<u32> {
+    let start = random.random_range(0..1 << 31);
+    start..start + count
+}
+
 /// A dataset, and the tables of it that the benchmarks read and write.
 pub(crate) struct Workload {
     pub dataset: Dataset,
     pub file: TableIndex,
     pub symbol: TableIndex,
     pub references: TableIndex,
-    calls: TableIndex,
+    pub calls: TableIndex,
+    pub defines: TableIndex,
     imports: TableIndex,
     parameter: TableIndex,
     team: TableIndex,
@@ -157,6 +172,7 @@ impl Workload {
             symbol: find("Symbol")?,
             references: find("References")?,
             calls: find("Calls")?,
+            defines: find("Defines")?,
             imports: find("Imports")?,
             parameter: find("Parameter")?,
             team: find("Team")?,
@@ -229,7 +245,8 @@ impl Workload {
             })),
             WriteKind::Load { row_count } => {
                 let tables = (self.symbol, self.calls);
-                self.push_new_nodes(&mut changes, tables, row_count / 5, 4, random);
+                let offsets = sample_offsets(row_count / 5, random);
+                self.push_new_nodes(&mut changes, tables, offsets, 4, random);
             }
             WriteKind::Scatter => {
                 for table in dataset.list_tables() {
@@ -244,7 +261,13 @@ impl Workload {
                 }
             }
             WriteKind::Merge => {
-                self.push_new_nodes(&mut changes, (self.note, self.note_about), 500, 1, random);
+                let offsets = sample_offsets(500, random);
+                self.push_new_nodes(&mut changes, (self.note, self.note_about), offsets, 1, random);
+            }
+            WriteKind::Notes => {
+                let start = write.seed as u32 % (1 << 29) * NOTES_PER_AGENT;
+                let offsets = start..start + NOTES_PER_AGENT;
+                self.push_new_nodes(&mut changes, (self.note, self.note_about), offsets, 1, random);
             }
         }
         changes
@@ -260,19 +283,19 @@ impl Workload {
         Group { table, index: self.dataset.count_groups(table) + offset }
     }
 
-    /// Appends `node_count` new nodes in unsorted order, each with `degree` edges to symbols.
+    /// Appends the new nodes at `offsets` in unsorted order, each with `degree` edges to symbols.
     fn push_new_nodes(
         &self,
         changes: &mut Vec<Change>,
         (node_table, edge_table): (TableIndex, TableIndex),
-        node_count: u32,
+        offsets: Range<u32>,
         degree: u32,
         random: &mut SmallRng,
     ) {
-        let first_offset = random.random_range(0..1 << 31);
-        for position in 0..u64::from(node_count) {
-            let offset = position * crate::dataset::PERMUTATION_PRIME % u64::from(node_count);
-            let node = self.get_new_group(node_table, first_offset + offset as u32);
+        let node_count = offsets.len() as u64;
+        for position in 0..node_count {
+            let offset = position * crate::dataset::PERMUTATION_PRIME % node_count;
+            let node = self.get_new_group(node_table, offsets.start + offset as u32);
             let value = random.random_range(1..2000);
             changes.push(Change::Upsert(node, Member { value, ..Member::default() }));
             for ordinal in 0..degree {

@@ -9,7 +9,9 @@ async fn run_benchmark(arguments: &str) -> Report {
     let common = "--servers 3 --server-threads 2 --profile s3-express --zograph";
     command_line.extend(arguments.split(' ').chain(common.split(' ')).map(str::to_owned));
     command_line.push(env!("CARGO_BIN_EXE_zograph").to_owned());
-    if let Ok(endpoint) = std::env::var("ZOGRAPH_TEST_S3_ENDPOINT") {
+    // A saved graph is the data directory of an emulator.
+    let needs_emulator = arguments.starts_with("populate") || arguments.contains("--dataset-dir");
+    if !needs_emulator && let Ok(endpoint) = std::env::var("ZOGRAPH_TEST_S3_ENDPOINT") {
         command_line.extend(["--store-endpoint".to_owned(), endpoint]);
     }
     let report = Arguments::parse_from(command_line).run().await.unwrap();
@@ -43,6 +45,30 @@ async fn acknowledged_commits_survive_the_loss_of_every_server() {
     )
     .await;
     assert_occurred(&report, &["commits_per_s", "verified_reads", "verified_rows"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn agents_get_right_answers_on_copies_of_a_saved_graph() {
+    let directory = tempfile::tempdir().unwrap();
+    let dataset_directory = directory.path().join("graph").display().to_string();
+    run_benchmark(&format!("populate {dataset_directory} --scale 0.00002 --seed 5")).await;
+    // Both runs use the same branch names, so the second fails if the first changed the original.
+    for kind in ["indexer", "small"] {
+        let report = run_benchmark(&format!(
+            "commits --dataset-dir {dataset_directory} --kind {kind} --duration 2 --warm-up 0 \
+             --rate 50 --query-rate 100 --feed-subscribers 2 --fork-rate 5 --merge-percent 50 \
+             --think-time 0.1 --seed 6"
+        ))
+        .await;
+        let figure_names = [
+            "verified_queries",
+            "verified_feed_commits",
+            "merge_into_main_count",
+            "fork_deletion_count",
+        ];
+        assert_occurred(&report, &figure_names);
+        assert_eq!(report.get_number("failed_agents"), Some(0.0), "{report}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -262,6 +262,12 @@ def test_maintenance(client, cluster, create_client):
     assert job.job_id not in [running.job_id for running in client.list_jobs()]
 
 
+def test_members_are_the_servers(cluster, client):
+    members = client.list_members()
+    assert sorted(f"http://{member.address}" for member in members) == sorted(cluster.server_urls)
+    assert all(member.cache_used_bytes <= member.cache_capacity_bytes for member in members)
+
+
 def test_the_client_names_every_path_of_the_api(cluster):
     document = urllib3.request("GET", cluster.server_urls[0] + "/openapi.json").json()
     source = "".join(path.read_text() for path in Path(zograph.__file__).parent.glob("*.py"))

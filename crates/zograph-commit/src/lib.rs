@@ -9,7 +9,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `error`, `observable`, `flow`, `statistics`, `transport` | Basic types |
+//! | `error`, `observable`, `flow`, `statistics` | Basic types |
 //! | `format`, `name` | The stored objects and their keys |
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
 //! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
@@ -21,7 +21,7 @@
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
-//! | `branch`, `peer_handler`, `node`, `listing` | The public handles |
+//! | `branch`, `peer_handler`, `node`, `members`, `listing` | The public handles |
 //! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `tokens` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
@@ -44,6 +44,7 @@ mod identity;
 mod jobs;
 mod listing;
 mod log;
+mod members;
 mod name;
 mod node;
 mod observable;
@@ -59,7 +60,6 @@ mod routing;
 mod state;
 mod statistics;
 mod tokens;
-mod transport;
 mod verification;
 
 pub use backup::{BackupOptions, BackupReport};
@@ -79,6 +79,7 @@ pub use heads::UpgradeReport;
 pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{Job, JobStart};
 pub use listing::{BranchInfo, BranchPage, BranchQueue, MAX_CONCURRENT_BRANCHES};
+pub use members::MemberStatus;
 pub use name::{BranchName, MAIN_BRANCH};
 pub use node::{Node, ReadHandler};
 pub use operations::{
@@ -93,5 +94,5 @@ pub use state::{
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use tokens::TOKENS_KEY;
-pub use transport::{Lane, Transport, TransportError};
 pub use verification::VerificationReport;
+pub use zograph_cluster::{Lane, Transport, TransportError};

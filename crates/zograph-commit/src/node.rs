@@ -6,10 +6,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::Instant;
+use zograph_cluster::Cluster;
 use zograph_store::{Store, boxed_future};
 use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
@@ -89,6 +90,7 @@ impl Node {
             run_queues: <_>::default(),
             log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),
+            cluster: Cluster::new(store.clone(), options.transport.clone()),
             store,
             tables,
             evaluator,
@@ -111,6 +113,11 @@ impl Node {
     /// The object store.
     pub fn store(&self) -> &Store {
         &self.context.store
+    }
+
+    /// The servers of the database.
+    pub fn cluster(&self) -> &Cluster {
+        &self.context.cluster
     }
 
     /// The reader and writer of runs.
@@ -146,9 +153,12 @@ impl Node {
         self.context.last_shed_write.lock().is_some_and(|time| time.elapsed().as_secs() < 1)
     }
 
-    /// Answers a message that a peer's [`Transport`] sent.
+    /// Answers a message that a peer's [`Transport`](crate::Transport) sent.
     #[boxed_future]
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
+        if Cluster::is_service_request(&request) {
+            return self.cluster().handle_request(request).await;
+        }
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
         let create_read = |payload| Some(self.read_handler.get()?(self.clone(), payload));
         peer_handler::handle_request(request, find_branch, create_read).await
@@ -199,10 +209,13 @@ impl Node {
     /// Finishes the accepted requests and gives up every committer role, so that other processes
     /// need not wait for a timeout. Later writes only succeed through another committer.
     #[boxed_future]
+    /// Finishes the accepted requests and gives up every committer role and the membership, so that
+    /// other processes need not wait for a timeout. Later writes only succeed through another committer.
     pub async fn shut_down(&self) {
         self.context.is_shut_down.store(true, Ordering::SeqCst);
-        join_all(self.list_open_branches().iter().map(|branch| branch.0.router.release_role()))
-            .await;
+        let branches = self.list_open_branches();
+        let releases = join_all(branches.iter().map(|branch| branch.0.router.release_role()));
+        join(releases, self.cluster().leave()).await;
     }
 
     /// Returns the counters and the present roles.

@@ -35,6 +35,8 @@ pub struct ServerOptions {
     pub listen: SocketAddr,
     /// The `HOST:PORT` at which peers reach this server. Default: the bound address.
     pub advertise: Option<String>,
+    /// The failure and traffic domain. Only the servers of one zone share their caches.
+    pub zone: Option<String>,
     /// Serves TLS to clients and peers.
     pub tls: Option<TlsIdentity>,
     /// A further connection closes the oldest one, after its current requests. Default: 16,384.
@@ -50,6 +52,7 @@ impl Default for ServerOptions {
         Self {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             advertise: None,
+            zone: None,
             tls: None,
             max_connection_count: 16_384,
             shutdown_delay: Duration::ZERO,
@@ -160,6 +163,8 @@ impl Server {
             // Loaded now, so that the first forwarded write does not wait. A failure is retried then.
             let loaded_secret = secret.clone();
             tokio::spawn(async move { loaded_secret.prepare_credentials(None).await.is_ok() });
+            let (member, zone) = (node.clone(), options.zone.clone());
+            tokio::spawn(async move { member.join_cluster(zone).await });
             PeerAcceptor::new(secret, commit_pool.get_handle(), move |request| {
                 let node = node.clone();
                 // The message has arrived, and credits bound the sum of such messages.

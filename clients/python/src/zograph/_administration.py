@@ -11,7 +11,7 @@ from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
 from ._session import build_request, generate_write_id
-from .models import PinInfo, RetentionInfo, Roles, TokenInfo
+from .models import MemberInfo, PinInfo, RetentionInfo, Roles, TokenInfo
 from .options import BranchOptions, CompactionOptions, VersionOptions
 
 _MAX_TOKEN_WRITE_ID_COUNT = 3
@@ -24,6 +24,10 @@ class _StartedJob(Struct):
 class _PinPage(Struct):
     pins: list[PinInfo]
     next_cursor: str | None
+
+
+class _MemberList(Struct):
+    members: list[MemberInfo]
 
 
 class _CreatedToken(Struct):
@@ -68,6 +72,10 @@ class AdministrationOperations(JobOperations):
         """Returns the present committer of a branch, its standby and its followers."""
         fields = self._build_fields(options)
         return await self._session.fetch_json("GET", "/v1/roles", fields, Roles)
+
+    async def list_members(self) -> list[MemberInfo]:
+        """Returns the servers of the database, with their zones, releases and cache use."""
+        return (await self._session.fetch_json("GET", "/v1/members", {}, _MemberList)).members
 
     async def get_retention(self, **options: Unpack[BranchOptions]) -> RetentionInfo:
         """Returns how long a superseded version stays readable."""

@@ -223,6 +223,7 @@ class Client:
     release_pin = _wrap_call(AsyncClient.release_pin)
     list_pins = _wrap_call(AsyncClient.list_pins)
     get_roles = _wrap_call(AsyncClient.get_roles)
+    list_members = _wrap_call(AsyncClient.list_members)
     get_retention = _wrap_call(AsyncClient.get_retention)
     set_retention = _wrap_call(AsyncClient.set_retention)
     start_compaction = _wrap_call(AsyncClient.start_compaction)

@@ -316,6 +316,16 @@ class Roles(Struct, frozen=True):
     followers: list[FollowerRole] | None
 
 
+class MemberInfo(Struct, frozen=True):
+    """One server. `cache_used_bytes` is None if it does not answer."""
+
+    address: str
+    zone: str | None
+    release: str
+    cache_capacity_bytes: int
+    cache_used_bytes: int | None
+
+
 class Grants(Struct, frozen=True):
     """The branch patterns of each right."""
 

@@ -5,6 +5,7 @@ mod dev;
 mod graph;
 mod load;
 mod maintenance;
+mod members;
 mod query;
 mod roles;
 mod serve;
@@ -69,6 +70,8 @@ enum ClientCommand {
     Maintenance(maintenance::Command),
     /// Show the committer of a branch, its standby and its followers
     Roles(BranchArgument),
+    /// List the servers, with their zones, releases and cache use
+    Members,
     /// Create, list and revoke bearer tokens
     #[command(subcommand)]
     Token(token::Command),
@@ -85,6 +88,7 @@ impl ClientCommand {
             Self::Branches(command) => branches::run_command(command, client, output).await,
             Self::Maintenance(command) => maintenance::run_command(command, client, output).await,
             Self::Roles(argument) => roles::run_command(argument, client, output).await,
+            Self::Members => members::run_command(client, output).await,
             Self::Mcp(arguments) => mcp::run_server(arguments, client).await,
             Self::Token(command) => token::run_command(command, client, output).await,
         }

@@ -35,6 +35,9 @@ pub(super) struct ServeArguments {
     /// HOST:PORT at which other servers reach this one [default: the bound address]
     #[arg(long, env = "ZOGRAPH_ADVERTISE", value_name = "ADDRESS")]
     advertise: Option<String>,
+    /// Failure and traffic domain, such as an availability zone; only servers of one zone share their caches
+    #[arg(long, env = "ZOGRAPH_ZONE", value_name = "NAME", value_parser = parse_zone)]
+    zone: Option<String>,
     /// Require tokens on a loopback address even before the database has one; overrides --allow-unauthenticated
     #[arg(long, env = "ZOGRAPH_REQUIRE_TOKENS", value_parser = BoolishValueParser::new())]
     require_tokens: bool,
@@ -85,6 +88,14 @@ pub(super) fn resolve_address(text: &str) -> io::Result<SocketAddr> {
     text.to_socket_addrs()?.next().ok_or_else(|| io::Error::other("the host has no address"))
 }
 
+fn parse_zone(text: &str) -> Result<String, String> {
+    const MAX_ZONE_BYTES: usize = 64;
+    match text.len() {
+        1..=MAX_ZONE_BYTES => Ok(text.to_owned()),
+        length => Err(format!("a zone must have 1 to {MAX_ZONE_BYTES} bytes, not {length}")),
+    }
+}
+
 impl ServeArguments {
     fn build_server_options(&self) -> Result<ServerOptions> {
         let mut service = self.store_arguments.build_service_options(self.memory_mib)?;
@@ -110,6 +121,7 @@ impl ServeArguments {
         Ok(ServerOptions {
             listen: self.listen,
             advertise: self.advertise.clone(),
+            zone: self.zone.clone(),
             tls: pem_paths
                 .map(|(chain, key)| TlsIdentity::load_pem_files(chain, key))
                 .transpose()?,

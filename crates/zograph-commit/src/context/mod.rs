@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zograph_cluster::Cluster;
 use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
@@ -42,6 +43,7 @@ const EXPECTED_WAITER_COUNT: f64 = 400.0;
 /// What all branches of a node share.
 pub(crate) struct Context {
     pub(crate) store: Store,
+    pub(crate) cluster: Cluster,
     pub(crate) tables: TableStore,
     pub(crate) evaluator: Arc<dyn Evaluator>,
     pub(crate) options: NodeOptions,

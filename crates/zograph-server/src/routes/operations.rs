@@ -1,4 +1,4 @@
-//! Readiness, roles, metrics and the OpenAPI document.
+//! Readiness, roles, members, metrics and the OpenAPI document.
 
 use std::sync::atomic::Ordering;
 
@@ -7,8 +7,8 @@ use axum::http::{Method, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
-use zograph::RolesResponse;
 use zograph::maintenance::BranchRequest;
+use zograph::{MembersResponse, RolesResponse};
 use zograph_commit::{ErrorCode, MAIN_BRANCH};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
@@ -21,6 +21,7 @@ pub(super) fn build_router() -> OpenApiRouter {
         .routes(routes!(get_readiness))
         .routes(routes!(get_metrics))
         .routes(routes!(get_roles))
+        .routes(routes!(list_members))
 }
 
 /// Answers the requests that need no token and are never throttled.
@@ -73,4 +74,12 @@ async fn get_roles(
 ) -> JsonResult<RolesResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
     Ok(Json(database.get_roles(request).await?))
+}
+
+/// List the servers of the database, with their zones, releases and cache use.
+#[utoipa::path(get, path = "/v1/members",
+    responses((status = 200, description = "The servers", body = MembersResponse)))]
+async fn list_members(caller: Caller) -> JsonResult<MembersResponse> {
+    let database = caller.authorize_branch(Right::Read, MAIN_BRANCH)?;
+    Ok(Json(database.list_members().await?))
 }

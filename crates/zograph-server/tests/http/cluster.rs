@@ -196,3 +196,27 @@ async fn write_to_a_copied_bucket_on_another_endpoint_does_not_reach_the_origina
         emulators.each_ref().map(|emulator| create_s3_store(emulator, "s3://zograph/database"));
     check_copy_is_independent(original, copy).await;
 }
+
+#[tokio::test]
+async fn members_are_the_running_servers_with_peer_connections() {
+    let first = TestServer::start().await;
+    let store = first.store.clone();
+    let second = TestServer::start_with(store.clone(), |it| it.zone = Some("b".to_owned())).await;
+    let _store_only = TestServer::start_with(store, |it| it.service.is_store_only = true).await;
+    let list_members = async || {
+        let response = first.get_json("/v1/members").await.into_success();
+        serde_json::from_value::<zograph::MembersResponse>(response).unwrap().members
+    };
+    wait_until(async || list_members().await.len() == 2).await;
+    let mut members = list_members().await;
+    members.sort_by_key(|member| member.zone.clone());
+    assert_eq!([members[0].zone.as_deref(), members[1].zone.as_deref()], [None, Some("b")]);
+    for member in &members {
+        assert_eq!(member.release, env!("CARGO_PKG_VERSION"));
+        assert!(member.cache_used_bytes.unwrap() < member.cache_capacity_bytes);
+    }
+    drop(second);
+    wait_until(async || list_members().await.len() == 1).await;
+    let addresses = Vec::from_iter(list_members().await.into_iter().map(|it| it.address));
+    assert_eq!(addresses, [members[0].address.clone()]);
+}

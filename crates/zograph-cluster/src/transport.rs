@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 
-/// Carries opaque messages to [`Node::handle_peer_request`](crate::Node) of another process.
+/// Carries opaque messages to another process, and its responses back.
 #[async_trait]
 pub trait Transport: Send + Sync {
     /// Sends `request` to `address` and returns the response. The caller sets the timeout and

@@ -1,0 +1,119 @@
+//! The stored list of members, and the changes that processes apply to it. It does no I/O.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zograph_store::deserialize_counter;
+
+/// The key of the member list. The object can be deleted at any time; the members write it again.
+pub const MEMBER_LIST_KEY: &str = "cluster/members";
+
+/// All members together read the list once in this time, while it does not change.
+const IDLE_READ_SPACING: Duration = Duration::from_millis(100);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// The same while it changes all the time.
+const BUSY_READ_SPACING: Duration = Duration::from_millis(5);
+
+/// What a server says about itself when it joins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Member {
+    /// Where peers reach it. A list has one member for each address.
+    pub address: String,
+    /// Distinguishes the processes that have used `address`.
+    pub process_id: u64,
+    /// Its failure and traffic domain.
+    pub zone: Option<String>,
+    /// The version of zograph that it runs.
+    pub release: String,
+    /// Its [`PEER_PROTOCOL`](crate::PEER_PROTOCOL).
+    pub protocol: u16,
+    /// The capacity of its caches, to which its share of the keys is proportional.
+    pub cache_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub member: Member,
+    pub standing: Standing,
+}
+
+/// Times are the store's, in Unix milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    Joined,
+    /// A peer has reported it as unreachable at this time.
+    Suspected(u64),
+    /// It has answered a suspicion through the store at this time.
+    Confirmed(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MemberList {
+    /// Counts the swaps of the object.
+    #[serde(deserialize_with = "deserialize_counter")]
+    pub generation: u64,
+    /// The address of the process that made the last swap.
+    pub writer: String,
+    /// By address.
+    pub entries: BTreeMap<String, Entry>,
+}
+
+/// A change may be applied late or twice. Changes are applied in the order of the variants.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Change {
+    /// Reports a member as unreachable. That removes it only if it has had the time to answer an
+    /// earlier report, so a process that is cut off from its peers removes no active one.
+    ReportFailure(Member),
+    /// Adds a member, or answers its suspicion.
+    Join(Member),
+    Leave(Member),
+}
+
+impl MemberList {
+    /// The time after which an active member reads the list again.
+    pub(crate) fn get_refresh_interval(&self) -> Duration {
+        MIN_REFRESH_INTERVAL.max(IDLE_READ_SPACING * self.entries.len() as u32)
+    }
+
+    /// The same if a peer has a newer generation.
+    pub(crate) fn get_min_refresh_interval(&self) -> Duration {
+        BUSY_READ_SPACING * self.entries.len() as u32
+    }
+
+    /// Returns the member that `change` affects at `now_ms`, with its new standing or `None` for
+    /// its removal. Returns `None` if the change has no effect.
+    pub(crate) fn compute_effect<'a>(
+        &self,
+        change: &'a Change,
+        now_ms: u64,
+    ) -> Option<(&'a Member, Option<Standing>)> {
+        use Change::{Join, Leave, ReportFailure};
+        use Standing::{Confirmed, Joined, Suspected};
+        let (Join(member) | Leave(member) | ReportFailure(member)) = change;
+        let entry = self.entries.get(&member.address).filter(|it| it.member == *member);
+        let timeout_ms = 2 * self.get_refresh_interval().as_millis() as u64;
+        let is_old = |time_ms: u64| now_ms.abs_diff(time_ms) >= timeout_ms;
+        let standing = match (change, entry.map(|it| it.standing)) {
+            (Join(_), None) => Some(Joined),
+            (Join(_), Some(Suspected(_))) => Some(Confirmed(now_ms)),
+            (Leave(_), Some(_)) => None,
+            (ReportFailure(_), Some(Joined)) => Some(Suspected(now_ms)),
+            (ReportFailure(_), Some(Confirmed(time))) if is_old(time) => Some(Suspected(now_ms)),
+            (ReportFailure(_), Some(Suspected(time))) if is_old(time) => None,
+            _ => return None,
+        };
+        Some((member, standing))
+    }
+
+    pub(crate) fn apply_change(&mut self, change: &Change, now_ms: u64) {
+        let Some((member, standing)) = self.compute_effect(change, now_ms) else { return };
+        let address = member.address.clone();
+        match standing {
+            Some(standing) => {
+                self.entries.insert(address, Entry { member: member.clone(), standing })
+            }
+            None => self.entries.remove(&address),
+        };
+    }
+}

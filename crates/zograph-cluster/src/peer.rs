@@ -1,0 +1,65 @@
+//! A member, with what this process has observed of it.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::Member;
+
+/// A member as this process sees it. It may be this process itself.
+pub struct Peer {
+    member: Member,
+    is_local: bool,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// The first failure since the last response.
+    failed_at: Option<Instant>,
+    is_probed: bool,
+}
+
+impl Peer {
+    pub(crate) fn new(member: Member, is_local: bool) -> Self {
+        Self { member, is_local, health: Mutex::default() }
+    }
+
+    /// What the member says about itself.
+    pub fn member(&self) -> &Member {
+        &self.member
+    }
+
+    /// Whether it is this process.
+    pub fn is_local(&self) -> bool {
+        self.is_local
+    }
+
+    /// False from a failed call until the next response. Callers should skip such a peer; the
+    /// cluster probes it.
+    pub fn is_responsive(&self) -> bool {
+        self.health.lock().failed_at.is_none()
+    }
+
+    pub(crate) fn get_failure_duration(&self) -> Option<Duration> {
+        self.health.lock().failed_at.map(|time| time.elapsed())
+    }
+
+    pub(crate) fn record_response(&self) {
+        self.health.lock().failed_at = None;
+    }
+
+    pub(crate) fn record_failure(&self) {
+        self.health.lock().failed_at.get_or_insert_with(Instant::now);
+    }
+
+    /// Returns false if another probe is in flight.
+    pub(crate) fn try_begin_probe(&self) -> bool {
+        !std::mem::replace(&mut self.health.lock().is_probed, true)
+    }
+
+    pub(crate) fn end_probe(&self) {
+        self.health.lock().is_probed = false;
+    }
+}

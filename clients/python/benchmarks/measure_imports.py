@@ -23,7 +23,7 @@ import msgspec
 import zograph
 from zograph import mutations
 
-OWNED_TABLES = ("Defines", "References", "Calls", "Contains", "Implements")
+OWNED_TABLES = ("Defines", "References", "Calls", "Uses", "Contains", "Implements")
 REFUSALS: list[str] = []
 
 

@@ -25,7 +25,7 @@ def encode_field(number, value):
 
 def encode_occurrence(symbol, line, end_line=None):
     """Encodes a reference, or with `end_line` a definition."""
-    fields = encode_field(1, [line, 4, 8]) + encode_field(2, PACKAGE + symbol)
+    fields = encode_field(1, [line, 0, 8]) + encode_field(2, PACKAGE + symbol)
     if end_line is not None:
         fields += encode_field(3, 1) + encode_field(7, [line, 0, end_line, 99])
     return encode_field(2, fields)
@@ -41,14 +41,18 @@ def encode_index(is_upgraded):
         encode_occurrence(HTML + "MLStripper#", 180, 200),
         encode_occurrence(HTML + "MLStripper#get_data().", 190, 191),
         encode_occurrence(HTML + "strip_tags().", 212, 230),
+        encode_occurrence(HTML + "MLStripper#", 213),
     ]
     if is_upgraded:
         html += [
             encode_occurrence(HTML + "long_open_tag_without_closing_re.", 40, 40),
             encode_occurrence(HTML + "MLStripper#get_data().", 215),
+            encode_occurrence(HTML + "long_open_tag_without_closing_re.", 216),
         ]
     filters = [
         encode_field(1, "django/template/defaultfilters.py"),
+        encode_occurrence(FILTERS + "__init__:", 0, 0),
+        encode_occurrence(HTML + "strip_tags().", 2),
         encode_occurrence(FILTERS + "striptags().", 10, 12),
         encode_occurrence(HTML + "strip_tags().", 11),
     ]

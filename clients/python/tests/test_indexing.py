@@ -25,10 +25,10 @@ def test_a_late_import_is_refused_and_a_deleted_file_leaves_no_edges(client):
     assert import_index(True, 2).kept_files == []
     with pytest.raises(zograph.ConflictError, match="not less than"):
         import_index(False, 1)
-    assert len(list(client.iterate_rows("CodeCalls"))) == 2
+    assert len(list(client.iterate_rows("CodeCalls"))) == 3
     client.commit([mutations.delete_row("CodeFile", {"path": "django/django/utils/html.py"})])
     files = [row["file"] for row in client.iterate_rows("CodeCalls")]
-    assert files == ["django/django/template/defaultfilters.py"]
+    assert files == ["django/django/template/defaultfilters.py"] * 2
 
 
 def test_conflicts_are_listed_and_resolved_by_owner(client):

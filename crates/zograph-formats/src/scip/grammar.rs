@@ -9,8 +9,9 @@ use scip::types::{Descriptor, Package, Symbol};
 /// The text that remains to be parsed.
 struct Parser<'a>(&'a str);
 
-/// Returns `None` unless `text` is a scheme, a package and at least one descriptor.
-pub(super) fn parse_global_symbol(text: &str) -> Option<Symbol> {
+/// Parses the scheme and the package of `text`. Returns them as a symbol without descriptors, and
+/// the remaining text, which is not empty.
+pub(super) fn parse_package(text: &str) -> Option<(Symbol, &str)> {
     let mut parser = Parser(text);
     let scheme = parser.parse_escaped_text(' ').filter(|_| !text.starts_with("local "))?;
     let mut parse_field = || {
@@ -20,11 +21,17 @@ pub(super) fn parse_global_symbol(text: &str) -> Option<Symbol> {
     let (manager, name, version) = (parse_field()?, parse_field()?, parse_field()?);
     let package = Package { manager, name, version, ..Package::default() };
     let package = (package != Package::default()).then_some(package).into();
+    Some((Symbol { scheme, package, ..Symbol::default() }, parser.0))
+}
+
+/// Parses the `text` that follows the package of a symbol.
+pub(super) fn parse_descriptors(text: &str) -> Option<Vec<Descriptor>> {
+    let mut parser = Parser(text);
     let mut descriptors = Vec::new();
     while !parser.0.is_empty() {
         descriptors.push(parser.parse_descriptor()?);
     }
-    Some(Symbol { scheme, package, descriptors, ..Symbol::default() })
+    Some(descriptors)
 }
 
 impl Parser<'_> {
@@ -102,6 +109,11 @@ mod tests {
     const PACKAGE_PATTERN: &str = "(s|local|s  t|) ((p|\\.|p  q) ){2,3}(1 )?";
     const DESCRIPTOR_PATTERN: &str = "((a|é|1\\+|`a b`|`a``b`|``)([/.#:!]|\\(\\)\\.|\\(\\+1\\)\\.)\
                                       |\\(a\\)|\\[`b`\\]|a\\.|b#|[ `()a²]){0,4}";
+
+    fn parse_global_symbol(text: &str) -> Option<Symbol> {
+        let (symbol, remainder) = parse_package(text)?;
+        Some(Symbol { descriptors: parse_descriptors(remainder)?, ..symbol })
+    }
 
     proptest! {
         #![proptest_config(ProptestConfig {

@@ -14,7 +14,8 @@ use scip::types::Document;
 use zograph_commit::{ErrorCode, Result};
 
 use super::mapping::{FileGraph, OccurrenceSet, map_document};
-use super::measurement::{DocumentSize, EDGE_BYTES, read_text};
+use super::measurement::{DocumentSize, read_text};
+use super::path::ProjectRoot;
 use crate::location::{Locator, quote_excerpt};
 use crate::{DecodeMemory, Input, InputDigest};
 
@@ -35,7 +36,7 @@ pub struct DocumentLocation {
     ranges: Vec<Range<u64>>,
     /// The sums of the fields of [`DocumentSize`].
     own_bytes: usize,
-    edge_count: usize,
+    path_copy_count: usize,
 }
 
 impl DocumentLocation {
@@ -46,7 +47,7 @@ impl DocumentLocation {
 
     /// Estimates the memory that the document takes as messages and as rows.
     pub fn estimate_memory_bytes(&self) -> usize {
-        self.own_bytes + self.edge_count * (EDGE_BYTES + 2 * self.path.len())
+        self.own_bytes + self.path_copy_count * self.path.len()
     }
 }
 
@@ -94,21 +95,35 @@ impl ScipIndex {
             io::ErrorKind::OutOfMemory => reject_size("the list of documents"),
             _ => locator.reject_input(format!("the file is not a SCIP index: {error}")),
         })?;
-        let root_name = project_root.trim_end_matches('/').rsplit(['/', '\\', ':']).next();
-        let repository = repository.unwrap_or_else(|| root_name.unwrap_or_default().to_owned());
-        if repository.is_empty() {
-            return Err(
-                locator.reject_input("the index has no project root; pass --repository NAME")
-            );
-        }
-        let locate = |(relative_path, mut location): (String, DocumentLocation)| {
-            location.path = format!("{repository}/{relative_path}");
-            if location.estimate_memory_bytes() > max_memory_bytes {
-                return Err(reject_size(&format!("document {}", quote_excerpt(&location.path))));
-            }
-            Ok(location)
+        let root = ProjectRoot::parse(&project_root);
+        let quoted_root = quote_excerpt(&project_root);
+        let Some(repository) = repository.or(root.get_directory_name().map(str::to_owned)) else {
+            return Err(locator.reject_input(format!(
+                "the project root {quoted_root} has no directory name; pass --repository NAME"
+            )));
         };
-        let documents = documents.into_iter().map(locate).collect::<Result<_>>()?;
+        if repository.is_empty() {
+            return Err(locator.reject_input("the repository name is empty"));
+        }
+        let mut normalized_documents = BTreeMap::<_, DocumentLocation>::new();
+        for (path, location) in documents {
+            let relative_path = root.normalize_path(&path).map_err(|cause| {
+                locator.reject_input(format!(
+                    "the relative_path {} {cause}; the project root is {quoted_root}",
+                    quote_excerpt(&path)
+                ))
+            })?;
+            let path = format!("{repository}/{relative_path}");
+            let document = normalized_documents.entry(relative_path).or_default();
+            document.path = path;
+            document.ranges.extend(location.ranges);
+            document.own_bytes += location.own_bytes;
+            document.path_copy_count += location.path_copy_count;
+            if document.estimate_memory_bytes() > max_memory_bytes {
+                return Err(reject_size(&format!("document {}", quote_excerpt(&document.path))));
+            }
+        }
+        let documents = normalized_documents.into_values().collect();
         Ok(Self { file, locator, digest, documents, repository })
     }
 
@@ -173,7 +188,18 @@ fn list_documents(
     let mut list_bytes = 0;
     while let Some(tag) = stream.read_raw_tag_or_eof()? {
         match tag {
-            INDEX_METADATA_TAG => project_root = Some(read_project_root(&mut stream)?),
+            INDEX_METADATA_TAG => {
+                let root = read_project_root(&mut stream)?;
+                if let Some(previous) = project_root.replace(root.clone())
+                    && ProjectRoot::parse(&previous) != ProjectRoot::parse(&root)
+                {
+                    return Err(io::Error::other(format!(
+                        "it has two project roots, {} and {}; import each index separately",
+                        quote_excerpt(&previous),
+                        quote_excerpt(&root)
+                    )));
+                }
+            }
             INDEX_DOCUMENT_TAG => {
                 let length = stream.read_raw_varint64()?;
                 if length > MAX_DOCUMENT_BYTES {
@@ -194,7 +220,7 @@ fn list_documents(
                 let document = documents.entry(path).or_default();
                 document.ranges.push(start..start + length);
                 document.own_bytes += size.byte_count;
-                document.edge_count += size.edge_count;
+                document.path_copy_count += size.path_copy_count;
             }
             _ => skip_field_for_tag(tag, &mut stream)?,
         }

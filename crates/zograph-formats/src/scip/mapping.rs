@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use scip::symbol::is_local_symbol;
 use scip::types::occurrence::{Typed_enclosing_range, Typed_range};
 use scip::types::symbol_information::Kind;
 use scip::types::{
@@ -15,7 +14,7 @@ use zograph_graph::limits::MAX_ROW_BYTES;
 use zograph_graph::{Record, Value};
 
 use super::schema::ScipTable;
-use super::symbol::{SymbolNode, convert_optional_text};
+use super::symbol::{SymbolNode, convert_optional_text, is_global_symbol};
 
 /// Longer documentation and signatures are truncated, so that both fit one row.
 const MAX_TEXT_BYTES: usize = MAX_ROW_BYTES / 4;
@@ -98,10 +97,12 @@ impl GlobalOccurrence {
     fn has_role(&self, role: SymbolRole) -> bool {
         self.roles & role as i32 != 0
     }
-}
 
-fn is_global_symbol(text: &str) -> bool {
-    !text.is_empty() && !is_local_symbol(text)
+    /// Returns whether the occurrence neither defines, declares nor imports its symbol.
+    fn is_use(&self) -> bool {
+        let roles = [SymbolRole::Definition, SymbolRole::ForwardDefinition, SymbolRole::Import];
+        !roles.into_iter().any(|role| self.has_role(role))
+    }
 }
 
 /// The distinct occurrences of global symbols in one document.
@@ -141,7 +142,7 @@ enum CompactEdge {
     BetweenSymbols {
         from: Arc<str>,
         to: Arc<str>,
-        call_count: Option<i64>,
+        reference_count: Option<i64>,
     },
 }
 
@@ -175,9 +176,9 @@ impl CompactEdge {
                 fields.extend(description.iter().flat_map(|it| it.iter().cloned()));
                 Record::from_iter(fields)
             }
-            Self::BetweenSymbols { from, to, call_count } => {
+            Self::BetweenSymbols { from, to, reference_count } => {
                 let record = Record::from_iter([("from", &**from), ("to", to), ("file", path)]);
-                match *call_count {
+                match *reference_count {
                     Some(count) => record.with("count", count),
                     None => record,
                 }
@@ -187,6 +188,7 @@ impl CompactEdge {
 }
 
 struct Mapper<'a> {
+    repository: &'a str,
     /// By the symbol's text in the index.
     nodes: BTreeMap<&'a str, SymbolNode>,
     /// A symbol has one for each of its overloads, in the order of the document.
@@ -208,13 +210,14 @@ pub(super) fn map_document(
         descriptions.entry(&*information.symbol).or_default().push(information);
     }
     let mut mapper = Mapper {
-        nodes: symbols.iter().map(|text| (&**text, SymbolNode::parse(text))).collect(),
+        repository,
+        nodes: symbols.iter().map(|text| (&**text, SymbolNode::parse(text, repository))).collect(),
         descriptions,
         related_nodes: Vec::new(),
         edges: Vec::new(),
     };
     mapper.add_occurrences(occurrences);
-    mapper.add_calls(occurrences);
+    mapper.add_dependencies(occurrences, &path[repository.len() + 1..]);
     mapper.add_hierarchy(occurrences);
 
     let nodes = mapper.nodes.values().chain(&mapper.related_nodes);
@@ -274,33 +277,41 @@ impl<'a> Mapper<'a> {
         }
     }
 
-    /// Attributes each reference to a function to the innermost definition around it.
-    fn add_calls(&mut self, occurrences: &BTreeSet<GlobalOccurrence>) {
+    /// Adds the `Calls` and `Uses` edges. Each starts at the innermost definition around a reference,
+    /// or else at the file's module, which indexers define at its first position.
+    fn add_dependencies(&mut self, occurrences: &BTreeSet<GlobalOccurrence>, relative_path: &str) {
         let definitions =
             occurrences.iter().filter(|occurrence| occurrence.has_role(SymbolRole::Definition));
+        let file_node = SymbolNode::from_file(self.repository, relative_path);
+        let module = definitions
+            .clone()
+            .filter(|definition| definition.span.start == (0, 0))
+            .map(|definition| &self.nodes[&*definition.symbol])
+            .find(|node| node.has_module_kind())
+            .unwrap_or(&file_node);
         let mut bodies: Vec<(Span, &str)> = definitions
             .filter_map(|definition| Some((definition.body?, &*definition.symbol)))
             .collect();
         bodies.sort_by_key(|(body, _)| (body.start, Reverse(body.end)));
         let mut bodies = bodies.into_iter().peekable();
         let mut open_bodies = Vec::new();
-        let mut counts: BTreeMap<(&Arc<str>, &Arc<str>), i64> = BTreeMap::new();
-        for occurrence in occurrences {
-            let (callee, position) = (&self.nodes[&*occurrence.symbol], occurrence.span.start);
-            let is_use = !occurrence.has_role(SymbolRole::Definition)
-                && !occurrence.has_role(SymbolRole::Import);
+        let mut counts: BTreeMap<(ScipTable, &Arc<str>, &Arc<str>), i64> = BTreeMap::new();
+        for occurrence in occurrences.iter().filter(|occurrence| occurrence.is_use()) {
+            let (target, position) = (&self.nodes[&*occurrence.symbol], occurrence.span.start);
+            let Some(table) = target.get_dependency_table() else { continue };
             open_bodies
                 .extend(std::iter::from_fn(|| bodies.next_if(|(body, _)| body.start <= position)));
             while open_bodies.pop_if(|(body, _)| body.end <= position).is_some() {}
-            if let Some((_, caller)) = open_bodies.last().filter(|_| is_use && callee.is_callable())
-            {
-                *counts.entry((&self.nodes[caller].id, &callee.id)).or_default() += 1;
-            }
+            let source = open_bodies.last().map_or(module, |(_, symbol)| &self.nodes[symbol]);
+            *counts.entry((table, &source.id, &target.id)).or_default() += 1;
         }
-        for ((caller, callee), count) in counts {
-            let (from, to) = (caller.clone(), callee.clone());
-            let edge = CompactEdge::BetweenSymbols { from, to, call_count: Some(count) };
-            self.edges.push((ScipTable::Calls, edge));
+        for (&(table, from, to), &count) in &counts {
+            let (from, to) = (from.clone(), to.clone());
+            let edge = CompactEdge::BetweenSymbols { from, to, reference_count: Some(count) };
+            self.edges.push((table, edge));
+        }
+        if counts.keys().any(|(_, from, _)| **from == file_node.id) {
+            self.related_nodes.push(file_node);
         }
     }
 
@@ -314,22 +325,28 @@ impl<'a> Mapper<'a> {
                 edges.insert((ScipTable::Contains, parent.id.clone(), node.id.clone()));
                 self.related_nodes.push(parent);
             }
-            let relationships = self
-                .descriptions
-                .get(text)
-                .into_iter()
-                .flatten()
-                .flat_map(|information| &information.relationships);
-            for relationship in relationships {
-                if relationship.is_implementation && is_global_symbol(&relationship.symbol) {
-                    let base = SymbolNode::parse(&relationship.symbol);
-                    edges.insert((ScipTable::Implements, node.id.clone(), base.id.clone()));
-                    self.related_nodes.push(base);
-                }
+        }
+        // A document may describe a symbol that has no definition, such as a generated method.
+        for (text, descriptions) in &self.descriptions {
+            let mut relationships = descriptions
+                .iter()
+                .flat_map(|information| &information.relationships)
+                .filter(|it| it.is_implementation && is_global_symbol(&it.symbol))
+                .peekable();
+            if !is_global_symbol(text) || relationships.peek().is_none() {
+                continue;
             }
+            let node = SymbolNode::parse(text, self.repository);
+            for relationship in relationships {
+                let base = SymbolNode::parse(&relationship.symbol, self.repository);
+                edges.insert((ScipTable::Implements, node.id.clone(), base.id.clone()));
+                self.related_nodes.push(base);
+            }
+            self.nodes.insert(text, node);
         }
         for (table, from, to) in edges {
-            self.edges.push((table, CompactEdge::BetweenSymbols { from, to, call_count: None }));
+            self.edges
+                .push((table, CompactEdge::BetweenSymbols { from, to, reference_count: None }));
         }
     }
 }

@@ -5,9 +5,11 @@ use std::io;
 
 use protobuf::CodedInputStream;
 use protobuf::rt::skip_field_for_tag;
-use scip::symbol::is_local_symbol;
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
+
+use super::grammar::parse_package;
+use super::symbol::is_global_symbol;
 
 /// Protocol Buffers tags: the field number, then the wire type 2 for length-delimited.
 const FIELD_1: u32 = 1 << 3 | 2;
@@ -16,6 +18,8 @@ const FIELD_3: u32 = 3 << 3 | 2;
 const FIELD_4: u32 = 4 << 3 | 2;
 const FIELD_6: u32 = 6 << 3 | 2;
 const FIELD_7: u32 = 7 << 3 | 2;
+/// The numbers of the fields of an occurrence that hold an enclosing range.
+const ENCLOSING_RANGE_FIELDS: [u32; 3] = [7, 10, 11];
 
 /// A byte of the encoding is read, decoded and copied to a row, and may be a packed integer.
 const BYTE_EXPANSION: usize = 4;
@@ -27,6 +31,8 @@ pub(super) const EDGE_BYTES: usize = 400;
 /// A parsed symbol with its parent and their rows, and each of its descriptors.
 const SYMBOL_BYTES: usize = 2_048;
 const DESCRIPTOR_BYTES: usize = 256;
+/// The copies of its text that those contain.
+const SYMBOL_COPY_COUNT: usize = 8;
 /// A symbol beyond this many distinct ones counts at each occurrence.
 const MAX_KNOWN_SYMBOL_COUNT: usize = 1 << 18;
 /// A longer path or symbol is not read here.
@@ -46,17 +52,23 @@ enum MessageKind {
 #[derive(Default)]
 pub(super) struct DocumentSize {
     pub(super) relative_path: Option<String>,
-    /// The memory without that of the edges, each of which has copies of the path.
+    /// The memory without the copies of the file's path, whose length depends on the repository.
     pub(super) byte_count: usize,
-    pub(super) edge_count: usize,
+    pub(super) path_copy_count: usize,
+    edge_count: usize,
     known_symbols: HashSet<u64>,
-    /// The memory of the distinct symbols, their number, and how many of them are callable.
+    /// The memory of the distinct symbols, and their number.
     symbol_bytes: usize,
     symbol_count: usize,
-    callable_count: usize,
-    /// The number of occurrences of callable symbols, and the sum of the lengths of those symbols.
-    call_count: usize,
-    callee_bytes: usize,
+    /// Whether the ID of any symbol will contain the repository.
+    has_unnamed_package: bool,
+    /// The number of enclosing ranges.
+    body_count: usize,
+    /// The number of distinct symbols that `Calls` or `Uses` can lead to.
+    target_count: usize,
+    /// The number of occurrences of those symbols, and the sum of the lengths of their symbols.
+    target_occurrence_count: usize,
+    target_bytes: usize,
     /// The largest decoded occurrence. Only one is in memory at a time.
     max_occurrence_bytes: usize,
 }
@@ -66,13 +78,21 @@ impl DocumentSize {
     pub(super) fn measure(stream: &mut CodedInputStream<'_>, length: u64) -> io::Result<Self> {
         let mut size = Self { byte_count: BYTE_EXPANSION * length as usize, ..Self::default() };
         size.add_message(stream, length, MessageKind::Document)?;
-        // Each pair of a caller and a callee has one edge, whose key holds both.
-        let call_edge_count =
-            size.call_count.min(size.symbol_count.saturating_mul(size.callable_count));
-        let call_key_bytes = 2 * size.callee_bytes / size.call_count.max(1);
-        size.edge_count += call_edge_count;
-        size.byte_count +=
-            size.symbol_bytes + size.max_occurrence_bytes + call_edge_count * call_key_bytes;
+        // Each pair of a source (a definition or the module) and a target has at most one edge of
+        // `Calls` or `Uses`, whose key holds both.
+        let source_count = size.body_count.min(size.symbol_count) + 1;
+        let dependency_count =
+            size.target_occurrence_count.min(source_count.saturating_mul(size.target_count));
+        let dependency_key_bytes = 2 * size.target_bytes / size.target_occurrence_count.max(1);
+        size.edge_count += dependency_count;
+        size.byte_count += size.symbol_bytes
+            + size.max_occurrence_bytes
+            + dependency_count * dependency_key_bytes
+            + size.edge_count * EDGE_BYTES;
+        size.path_copy_count = 2 * size.edge_count;
+        if size.has_unnamed_package {
+            size.path_copy_count += size.edge_count + SYMBOL_COPY_COUNT * size.symbol_count;
+        }
         Ok(size)
     }
 
@@ -93,15 +113,22 @@ impl DocumentSize {
                 (Information, FIELD_4) => Relationship,
                 (Information, FIELD_7) => Signature,
                 (Occurrence, FIELD_6) => Diagnostic,
-                (Document, FIELD_1) if self.relative_path.is_none() => {
+                (Document, FIELD_1) => {
                     self.relative_path = Some(read_text(stream)?);
                     continue;
                 }
                 (Occurrence, FIELD_2) | (Relationship, FIELD_1) => {
+                    self.add_edge(&read_text(stream)?);
+                    continue;
+                }
+                (Information, FIELD_1) => {
                     self.add_symbol(&read_text(stream)?);
                     continue;
                 }
                 _ => {
+                    if matches!(kind, Occurrence) && ENCLOSING_RANGE_FIELDS.contains(&(tag >> 3)) {
+                        self.body_count += 1;
+                    }
                     skip_field_for_tag(tag, stream)?;
                     continue;
                 }
@@ -121,18 +148,22 @@ impl DocumentSize {
         if stream.pos() == end { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
-    fn add_symbol(&mut self, text: &str) {
-        if text.is_empty() || is_local_symbol(text) {
+    /// Counts an edge to the symbol `text`.
+    fn add_edge(&mut self, text: &str) {
+        if !is_global_symbol(text) {
             return;
         }
         self.edge_count += 1;
-        let is_callable = text.ends_with(").") || text.ends_with('!');
-        if is_callable {
-            self.call_count += 1;
-            self.callee_bytes += text.len().min(MAX_KEY_VALUE_BYTES);
+        if is_dependency_target(text) {
+            self.target_occurrence_count += 1;
+            self.target_bytes += text.len().min(MAX_KEY_VALUE_BYTES);
         }
+        self.add_symbol(text);
+    }
+
+    fn add_symbol(&mut self, text: &str) {
         let hash = xxh3_64(text.as_bytes());
-        if self.known_symbols.contains(&hash) {
+        if !is_global_symbol(text) || self.known_symbols.contains(&hash) {
             return;
         }
         if self.known_symbols.len() < MAX_KNOWN_SYMBOL_COUNT {
@@ -142,11 +173,18 @@ impl DocumentSize {
         // It also has an edge to its parent.
         self.edge_count += 1;
         self.symbol_count += 1;
-        self.callable_count += usize::from(is_callable);
+        self.target_count += usize::from(is_dependency_target(text));
+        self.has_unnamed_package |=
+            parse_package(text).is_some_and(|(symbol, _)| symbol.package.name.is_empty());
         self.symbol_bytes += SYMBOL_BYTES
             + descriptor_count * DESCRIPTOR_BYTES
-            + 8 * text.len().min(MAX_KEY_VALUE_BYTES);
+            + SYMBOL_COPY_COUNT * text.len().min(MAX_KEY_VALUE_BYTES);
     }
+}
+
+/// Returns whether the symbol `text` is a method, a term, a type or a macro.
+fn is_dependency_target(text: &str) -> bool {
+    text.ends_with(['.', '#', '!'])
 }
 
 /// Reads a string field, whose tag has been read.

@@ -4,6 +4,7 @@ mod grammar;
 mod index;
 mod mapping;
 mod measurement;
+mod path;
 mod schema;
 mod symbol;
 

@@ -14,17 +14,19 @@ pub enum ScipTable {
     Defines,
     /// From a file to a symbol, once per occurrence that is not a definition.
     References,
-    /// From a definition to a function or macro that its body refers to.
+    /// From a definition or a module to a function or macro that its body refers to.
     Calls,
     /// From a symbol to one that is defined directly inside it.
     Contains,
     /// From a type or method to one that it extends, implements or overrides.
     Implements,
+    /// From a definition or a module to a type or term that its body refers to.
+    Uses,
 }
 
 impl ScipTable {
     /// Every table, nodes first.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::File,
         Self::Symbol,
         Self::Defines,
@@ -32,6 +34,7 @@ impl ScipTable {
         Self::Calls,
         Self::Contains,
         Self::Implements,
+        Self::Uses,
     ];
 
     /// Returns the table's name, which starts with `prefix`.
@@ -44,7 +47,7 @@ impl ScipTable {
         match self {
             Self::File | Self::Symbol => None,
             Self::Defines | Self::References => Some("from"),
-            Self::Calls | Self::Contains | Self::Implements => Some("file"),
+            Self::Calls | Self::Contains | Self::Implements | Self::Uses => Some("file"),
         }
     }
 
@@ -75,13 +78,13 @@ impl ScipTable {
             ]
             .concat(),
             Self::References => occurrence_columns.to_vec(),
-            Self::Calls => vec![required("file", String), required("count", Int64)],
+            Self::Calls | Self::Uses => vec![required("file", String), required("count", Int64)],
             Self::Contains | Self::Implements => vec![required("file", String)],
         };
         let source = match self {
             Self::File | Self::Symbol => None,
             Self::Defines | Self::References => Some(Self::File),
-            Self::Calls | Self::Contains | Self::Implements => Some(Self::Symbol),
+            Self::Calls | Self::Contains | Self::Implements | Self::Uses => Some(Self::Symbol),
         };
         let key = columns[0].name.clone();
         TableDefinition {

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use scip::symbol::{SymbolFormatOptions, format_symbol_with};
+use scip::symbol::{SymbolFormatOptions, format_symbol_with, is_local_symbol};
 use scip::types::Symbol;
 use scip::types::descriptor::Suffix;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
 use zograph_graph::{Record, Value};
 
-use super::grammar::parse_global_symbol;
+use super::grammar::{parse_descriptors, parse_package};
+use super::schema::ScipTable;
 
 /// A global symbol.
 pub(super) struct SymbolNode {
@@ -19,11 +20,32 @@ pub(super) struct SymbolNode {
 }
 
 impl SymbolNode {
-    pub(super) fn parse(text: &str) -> Self {
-        match parse_global_symbol(text) {
-            Some(symbol) => Self::from_symbol(symbol),
-            None => Self { id: shorten_id(text.to_owned()).into(), parsed: None },
+    /// Parses a symbol of an index of `repository`. A package without a name becomes
+    /// `./<repository>`, because descriptors are unique only within their package.
+    pub(super) fn parse(text: &str, repository: &str) -> Self {
+        let Some((mut symbol, remainder)) = parse_package(text) else {
+            return Self::from_unparsed_id(text.to_owned());
+        };
+        let is_unnamed = symbol.package.name.is_empty();
+        if is_unnamed {
+            symbol.package.mut_or_insert_default().name = format!("./{repository}");
         }
+        match parse_descriptors(remainder) {
+            Some(descriptors) => Self::from_symbol(Symbol { descriptors, ..symbol }),
+            None if is_unnamed => {
+                Self::from_unparsed_id(format!("{} {remainder}", Self::from_symbol(symbol).id))
+            }
+            None => Self::from_unparsed_id(text.to_owned()),
+        }
+    }
+
+    /// Creates the namespace that represents a file for which the indexer defines no module.
+    pub(super) fn from_file(repository: &str, relative_path: &str) -> Self {
+        Self::parse(&format!("zograph . . . `{}`/", relative_path.replace('`', "``")), repository)
+    }
+
+    fn from_unparsed_id(id: String) -> Self {
+        Self { id: shorten_id(id).into(), parsed: None }
     }
 
     /// The key omits the package version, so that references survive a release.
@@ -62,8 +84,18 @@ impl SymbolNode {
         })
     }
 
-    pub(super) fn is_callable(&self) -> bool {
-        matches!(self.get_kind(), Some("method" | "macro"))
+    /// Returns whether the symbol has a kind that indexers give to modules.
+    pub(super) fn has_module_kind(&self) -> bool {
+        matches!(self.get_kind(), Some("namespace" | "meta"))
+    }
+
+    /// Returns the table of the edges that lead to this symbol from those that refer to it.
+    pub(super) fn get_dependency_table(&self) -> Option<ScipTable> {
+        match self.get_kind()? {
+            "method" | "macro" => Some(ScipTable::Calls),
+            "type" | "term" => Some(ScipTable::Uses),
+            _ => None,
+        }
     }
 
     pub(super) fn to_record(&self) -> Record {
@@ -78,6 +110,10 @@ impl SymbolNode {
             ("package", convert_optional_text(package)),
         ])
     }
+}
+
+pub(super) fn is_global_symbol(text: &str) -> bool {
+    !text.is_empty() && !is_local_symbol(text)
 }
 
 /// SCIP writes an absent string as the empty one.

@@ -61,6 +61,14 @@ impl ScipImport {
         let open_index =
             move || ScipIndex::open(input, repository, &directory, &memory, buffer_bytes);
         let index = database.store().runtime().run_blocking(open_index).await?;
+        if options.prune && index.documents.is_empty() {
+            let message = format!(
+                "the index has no documents, so `prune` would delete every file of repository {:?}; \
+                 check that the indexer succeeded",
+                index.repository
+            );
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        }
         Ok(Arc::new(Self { index, options }))
     }
 

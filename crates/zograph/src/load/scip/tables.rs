@@ -45,7 +45,7 @@ pub(super) fn find_preparation(schema: &Schema, prefix: &str) -> Result<Option<P
             || (TableDefinition { columns: expected.columns.clone(), owner, ..actual }) != expected
         {
             let message = format!(
-                "table {:?} exists with another definition than that of the code graph; pass --table-prefix",
+                "table {:?} exists with another definition than that of the code graph; rename it or pass --table-prefix",
                 table.name
             );
             return Err(Error::new(ErrorCode::Conflict, message));

@@ -9,5 +9,6 @@ mod owners;
 mod renames;
 pub(crate) mod scip;
 mod scip_history;
+mod scip_mapping;
 mod serial_orders;
 mod uploads;

@@ -96,6 +96,7 @@ async fn an_index_maps_to_the_documented_rows() {
                 "s m p A#f().,f,method,p",
                 "s m p B#,B,type,p",
                 "s m p g().,g,method,p",
+                "zograph . ./repo `a.py`/,a.py,namespace,./repo",
             ],
         ),
         (
@@ -114,7 +115,14 @@ async fn an_index_maps_to_the_documented_rows() {
                 "repo/a.py,s m p g().,3,9,4,9,8,0",
             ],
         ),
-        ("Calls", &["s m p A#,s m p g().,repo/a.py,1", "s m p A#f().,s m p g().,repo/a.py,2"]),
+        (
+            "Calls",
+            &[
+                "s m p A#,s m p g().,repo/a.py,1",
+                "s m p A#f().,s m p g().,repo/a.py,2",
+                "zograph . ./repo `a.py`/,s m p g().,repo/a.py,1",
+            ],
+        ),
         ("Contains", &["s m p A#,s m p A#f().,repo/a.py"]),
         ("Implements", &["s m p A#,s m p B#,repo/a.py"]),
     ];
@@ -152,7 +160,7 @@ async fn prune_leaves_no_dangling_edge_of_another_table() {
         {"op": "insert", "table": "Owns", "row": {"from": "repo/a.py", "to": "repo/a.py"}},
     ]);
     commit_json(&database, mutations).await.unwrap();
-    for documents in [vec![], enlarge_index(vec![])] {
+    for documents in [vec![create_document("b.py", vec![])], enlarge_index(vec![])] {
         let error = import_documents(&database, documents, true).await.unwrap_err();
         assert_error(&error, ErrorCode::ConstraintViolation, &["repo/a.py", "\"Owns\""]);
     }

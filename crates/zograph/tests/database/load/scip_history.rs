@@ -48,7 +48,7 @@ async fn delete_file(database: &Database, path: &str) -> u64 {
 async fn assert_equal_to_fresh_import(database: &Database, files: &Files) {
     let fresh = Cluster::new(0).open_database().await;
     import_documents(&fresh, files.values().cloned().collect(), false).await.unwrap();
-    for table in ["File", "Defines", "References", "Calls", "Contains"] {
+    for table in ["File", "Defines", "References", "Calls", "Uses", "Contains"] {
         let mut rows = list_rows(database, table).await;
         rows.retain(|row| !row.starts_with("repo/empty/"));
         assert_eq!(rows, list_rows(&fresh, table).await, "{table}");

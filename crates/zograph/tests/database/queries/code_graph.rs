@@ -36,6 +36,18 @@ fn create_documents() -> Vec<Document> {
         create_definition("main().", 6, 8),
         create_reference("g().", 7),
     ];
+    let script = vec![
+        create_definition("Error#", 0, 0),
+        create_definition("Widget#", 1, 2),
+        create_definition("Widget#new().", 2, 2),
+        create_definition("run().", 3, 5),
+        create_reference("Error#", 4),
+        create_reference("Widget#new().", 5),
+        create_definition("unused().", 6, 7),
+        create_reference("unused().", 7),
+        create_reference("run().", 8),
+        create_definition("Widget#f().", 9, 9),
+    ];
     let symbols = vec![
         describe("A#", "Base#", "A class"),
         describe("B#", "A#", ""),
@@ -44,6 +56,10 @@ fn create_documents() -> Vec<Document> {
     vec![
         Document { symbols, ..create_document("a.py", library) },
         create_document("b.py", application),
+        Document {
+            symbols: vec![describe("Widget#f().", "Base#f().", "")],
+            ..create_document("c.py", script)
+        },
     ]
 }
 
@@ -83,7 +99,8 @@ async fn documented_reads_return_the_expected_rows_without_a_table_scan() {
         ),
         (json!({"type": "s m p A#"}), json!([[["Base"], ["B"]]])),
         (json!({"symbol": "s m p leaf()."}), json!([[symbol], ["s m p g()."], ["s m p main()."]])),
-        (json!({"package": "p"}), json!([["repo", 2, 4]])),
+        (json!({"path": "repo/c.py"}), json!([["s m p unused()."]])),
+        (json!({"package": "p"}), json!([["repo", 3, 8]])),
     ];
     assert_eq!(examples.clone().count(), cases.len());
     for (text, (parameters, expected)) in examples.zip(cases) {

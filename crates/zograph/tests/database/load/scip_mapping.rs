@@ -1,0 +1,227 @@
+//! The paths, symbol IDs and dependency edges that an import derives from a SCIP index.
+
+use protobuf::Message;
+use scip::types::{
+    Document, Index, Metadata, Occurrence, Relationship, SymbolInformation, SymbolRole,
+};
+use serde_json::{Value, json};
+use zograph::load::{LoadContent, LoadRequest, LoadResponse};
+use zograph::query::QueryRequest;
+use zograph::{Database, ErrorCode, Result};
+
+use super::fixture::*;
+use super::scip::{
+    create_definition, create_document, create_reference, enlarge_index, format_symbol,
+    import_documents,
+};
+use crate::harness::parse;
+
+const LIST_PATHS: &str = "MATCH (f:File) RETURN f.path ORDER BY f.path";
+
+fn encode_project(project_root: &str, documents: Vec<Document>) -> Vec<u8> {
+    let metadata = Metadata { project_root: project_root.into(), ..Default::default() };
+    let index = Index { metadata: Some(metadata).into(), documents, ..Default::default() };
+    index.write_to_bytes().unwrap()
+}
+
+fn encode_empty_file(project_root: &str, path: &str) -> Vec<u8> {
+    encode_project(project_root, vec![create_document(path, vec![])])
+}
+
+async fn import_with_prune(database: &Database, index: Vec<u8>) -> Result<LoadResponse> {
+    let content =
+        LoadContent::Scip(create_input("index.scip", index), parse(json!({"prune": true})));
+    database.load(LoadRequest { content, ..Default::default() }).await
+}
+
+async fn query_rows(database: &Database, query: &str) -> Value {
+    json!(database.query(QueryRequest::new(query)).await.unwrap().rows)
+}
+
+#[tokio::test(start_paused = true)]
+async fn prune_refuses_an_index_without_documents() {
+    let database = Cluster::new(1).open_database().await;
+    import_documents(&database, vec![create_document("a.py", vec![])], false).await.unwrap();
+
+    let error = import_documents(&database, vec![], true).await.unwrap_err();
+
+    assert_error(&error, ErrorCode::InvalidRequest, &["no documents", "\"repo\""]);
+    assert_eq!(query_rows(&database, LIST_PATHS).await, json!([["repo/a.py"]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_spelling_of_a_project_root_names_the_same_repository() {
+    let database = Cluster::new(2).open_database().await;
+    for root in [
+        "file:///build/café #1",
+        "file:///build/café #1/.",
+        "file:///build/caf%C3%A9%20%231/",
+        "file:/build//café #1/./src/..//",
+        "/build/café #1",
+        "file:///c%3A/build/café #1",
+        r"file://C:\build\café #1\.",
+        r"C:\build\café #1\",
+        r"\\host\share\café #1",
+    ] {
+        import_with_prune(&database, encode_empty_file(root, "a.py")).await.unwrap();
+        assert_eq!(query_rows(&database, LIST_PATHS).await, json!([["café #1/a.py"]]), "{root}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_project_root_without_a_name_needs_the_repository_option() {
+    let database = Cluster::new(3).open_database().await;
+    for root in [".", "", "..", "file://.", "file:///", "file:///a/..", "file:///C:/", "/caf%E9"] {
+        let index = encode_empty_file(root, "a.py");
+        let error = import_with_prune(&database, index.clone()).await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["project root", "--repository"]);
+
+        let options = parse(json!({"repository": "shop"}));
+        let content = LoadContent::Scip(create_input("index.scip", index), options);
+        database.load(LoadRequest { content, ..Default::default() }).await.unwrap();
+        assert_eq!(query_rows(&database, LIST_PATHS).await, json!([["shop/a.py"]]), "{root}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concatenated_indexes_must_have_the_same_project_root() {
+    let database = Cluster::new(4).open_database().await;
+    let concatenate_indexes = |root| {
+        [encode_empty_file("file:///shop", "a.py"), encode_empty_file(root, "b.py")].concat()
+    };
+    import_with_prune(&database, concatenate_indexes("file:///shop/")).await.unwrap();
+
+    let error = import_with_prune(&database, concatenate_indexes("file:///bank")).await;
+
+    assert_error(&error.unwrap_err(), ErrorCode::InvalidRequest, &["///shop", "///bank"]);
+    assert_eq!(query_rows(&database, LIST_PATHS).await, json!([["shop/a.py"], ["shop/b.py"]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn document_paths_are_normalized() {
+    let database = Cluster::new(5).open_database().await;
+    for (root, path, expected) in [
+        ("file:///build/shop", "./src//a.py", "shop/src/a.py"),
+        ("file:///build/shop", "lib/../src/b.py", "shop/src/b.py"),
+        ("file:///build/shop", "../shop/c.py", "shop/c.py"),
+        ("file:///build/shop/.", "/build/shop/d.py", "shop/d.py"),
+        ("file:///build/shop", "file:///build/shop/e%20f.py", "shop/e f.py"),
+        ("file:///build/shop", "./../shared/./a.py", "shop/../shared/a.py"),
+        ("file:///build/shop", r"c:/a\b%20.py", r"shop/c:/a\b%20.py"),
+        ("file:///C:/build/shop", r"src\a.py", "shop/src/a.py"),
+        ("file:///c%3A/build/shop", r"C:\build\shop\src\b.py", "shop/src/b.py"),
+        ("file://host/share/shop", r"\\host\share\shop\src\c.py", "shop/src/c.py"),
+    ] {
+        import_with_prune(&database, encode_empty_file(root, path)).await.unwrap();
+        assert_eq!(query_rows(&database, LIST_PATHS).await, json!([[expected]]), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_path_that_cannot_be_resolved_is_refused() {
+    let database = Cluster::new(6).open_database().await;
+    for (root, path, cause) in [
+        ("file:///build/shop", "/src/a.py", "outside the project root"),
+        ("file:///build/shop", "/build/shopping/a.py", "outside the project root"),
+        ("file:///C:/shop", r"D:\shop\a.py", "outside the project root"),
+        ("file:///build/shop", ".", "directory"),
+        ("file:///build/shop", "src/../..", "directory"),
+    ] {
+        let error = import_with_prune(&database, encode_empty_file(root, path)).await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["relative_path", cause]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repositories_share_only_the_symbols_of_named_packages() {
+    let database = Cluster::new(7).open_database().await;
+    let occurrences = ["s m . . A#f().", "s m . 1 no grammar", "s m p 1 g()."]
+        .map(|symbol| Occurrence { symbol: symbol.into(), ..create_definition("", 0, 1) });
+    for root in ["file:///bank", "file:///shop"] {
+        let index = encode_project(root, vec![create_document("a.py", occurrences.to_vec())]);
+        import_with_prune(&database, index).await.unwrap();
+    }
+    let expected = [
+        "s m ./bank A#,A,type,./bank",
+        "s m ./bank A#f().,f,method,./bank",
+        "s m ./bank no grammar,null,null,null",
+        "s m ./shop A#,A,type,./shop",
+        "s m ./shop A#f().,f,method,./shop",
+        "s m ./shop no grammar,null,null,null",
+        "s m p g().,g,method,p",
+    ];
+    assert_eq!(list_rows(&database, "Symbol").await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn references_outside_definitions_start_at_the_module_or_the_file() {
+    let database = Cluster::new(8).open_database().await;
+    let create_occurrence = |descriptors, role: SymbolRole| Occurrence {
+        symbol_roles: role as i32,
+        range: vec![0, 0, 0],
+        ..create_reference(descriptors, 0)
+    };
+    let script = vec![
+        create_occurrence("imported().", SymbolRole::Import),
+        create_occurrence("declared().", SymbolRole::ForwardDefinition),
+        create_definition("f().", 1, 3),
+        create_reference("Error#", 2),
+        create_reference("Error#", 3),
+        create_reference("f().(parameter)", 3),
+        create_reference("f().", 4),
+        create_reference("LIMIT.", 5),
+    ];
+    let mut module = script.clone();
+    module.push(create_occurrence("a/__init__:", SymbolRole::Definition));
+    let documents = vec![create_document("a.py", module), create_document("b.c", script)];
+
+    import_documents(&database, documents, false).await.unwrap();
+
+    let query = "MATCH (a)-[e:Calls|Uses]->(b) \
+                 RETURN a.id, a.kind, type(e), b.name, e.count ORDER BY e.file, b.name";
+    let expected = json!([
+        ["s m p f().", "method", "Uses", "Error", 2],
+        ["s m p a/__init__:", "meta", "Uses", "LIMIT", 1],
+        ["s m p a/__init__:", "meta", "Calls", "f", 1],
+        ["s m p f().", "method", "Uses", "Error", 2],
+        ["zograph . ./repo `b.c`/", "namespace", "Uses", "LIMIT", 1],
+        ["zograph . ./repo `b.c`/", "namespace", "Calls", "f", 1],
+    ]);
+    assert_eq!(query_rows(&database, query).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_described_symbol_implements_its_base_without_a_definition() {
+    let database = Cluster::new(9).open_database().await;
+    let base =
+        Relationship { symbol: format_symbol("B#"), is_implementation: true, ..Default::default() };
+    let symbols = vec![SymbolInformation {
+        symbol: format_symbol("A#"),
+        relationships: vec![base],
+        ..Default::default()
+    }];
+    let document = Document { symbols, ..create_document("a.py", vec![]) };
+
+    import_documents(&database, vec![document], false).await.unwrap();
+
+    let query = "MATCH (a)-[:Implements]->(b) RETURN a.name, b.name";
+    assert_eq!(query_rows(&database, query).await, json!([["A", "B"]]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_of_unchanged_files_adds_the_uses_table_and_module_level_calls() {
+    let occurrences = vec![create_reference("A#", 0), create_reference("f().", 1)];
+    let documents = vec![create_document("a.py", occurrences)];
+    for documents in [documents.clone(), enlarge_index(documents)] {
+        let database = Cluster::new(10).open_database().await;
+        import_documents(&database, documents.clone(), false).await.unwrap();
+        for statement in ["DROP TABLE IF EXISTS Uses", "MATCH ()-[c:Calls]->() DELETE c"] {
+            query_rows(&database, statement).await;
+        }
+
+        import_documents(&database, documents, false).await.unwrap();
+
+        let query = "MATCH ()-[e:Calls|Uses]->(s) RETURN type(e), s.name ORDER BY s.name";
+        assert_eq!(query_rows(&database, query).await, json!([["Uses", "A"], ["Calls", "f"]]));
+    }
+}

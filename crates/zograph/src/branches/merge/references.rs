@@ -350,7 +350,7 @@ fn plan_replacement(
     let is_rule_consumed = row.state.has_conflict
         && !reference.is_ownership()
         && (is_restored || own_scope != RuleScope::Row)
-        && owner.is_some_and(|owner| owner.id != end.row.id);
+        && owner.is_some();
     let is_named = (is_direct && !is_rule_consumed) || (!is_opposed && own_scope == RuleScope::Row);
     let is_lossless = is_restored && owner.is_none();
     if !is_named && !is_lossless && policy.get_default() == OnConflict::Fail {

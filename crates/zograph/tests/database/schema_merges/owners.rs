@@ -329,6 +329,19 @@ async fn resolution_of_the_own_conflict_of_an_edge_replaces_no_unnamed_unit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn resolution_of_the_own_conflict_of_an_edge_of_an_owner_replaces_no_unnamed_unit() {
+    let base = create_base("s@a")
+        + "CREATE REL TABLE Includes(FROM File TO File, size INT64);
+           MATCH (a:File {path: 'a'}), (b:File {path: 'b'}) CREATE (b)-[:Includes]->(a);";
+    let right = move_symbol("s", "b") + "MATCH (f:File {path: 'a'}) DETACH DELETE f;";
+    let harness = diverge(&base, "MATCH ()-[edge:Includes]->() SET edge.size = 1", &right).await;
+    let rules = [resolve_edge("Includes", ["b", "a"], "left"), resolve_file("a", "left")];
+    let expected = r#"can replace all rows that row {"path":"a"} of table "File" owns"#;
+    harness.assert_conflict("fail", &rules[..1], expected).await;
+    harness.assert_symbols("fail", &rules, "s@a").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn resolution_of_a_moved_dangling_edge_drops_it_from_the_unit_that_wins() {
     let base = create_base("s@a") + &create_call("s", "s", "a");
     let left = create_symbols("other@b") + "MATCH (f:File {path: 'a'}) DETACH DELETE f;";

@@ -118,3 +118,13 @@ adds a reader that finds an acknowledged intent collected. Omitting any of the 1
 breaks a property within 12 steps. It has one branch, so the order of a pin and its fork is a safeguard of the collection model. The code is checked by
 the simulator, whose audit checks at every write that the published position never falls, that no staged intent or void
 marker is deleted, and that a takeover undoes only what it has made void.
+
+## Removal
+
+Staging was off by default because it can lose an acknowledged commit without an error (`bug-lost-staged-intent.md`), so no deployment should
+turn it on. It still cost every other part of the protocol: readers, the collector, `verify`, backups and the listing each had to tell a stored
+head from an *acknowledged* one that no object held, and a reader could need to take over. Commit 7664467 is the last that has the code, its
+model (`model_check/staging.rs`) and its scenarios.
+
+What remains is the upgrade's resolution of staged heads, and the collector's rule that void markers stay. An intent is a plain put again, since
+no takeover competes for its name.

@@ -118,9 +118,8 @@ async fn report_lone_commits(label: &str, cluster: Cluster) -> Result<()> {
 async fn main() -> Result<()> {
     let default = PublishOptions::default();
     let fixed = PublishOptions { adapts_hedge_delay: false, ..default };
-    let orders =
-        [("staged", PublishOptions { stages_intents: true, ..default }), ("sequential", default)];
     let settings = [
+        ("default", default),
         ("fixed hedge delay", fixed),
         ("no repeated batches", PublishOptions { repeats_batches: false, ..default }),
         ("no probes", PublishOptions { probes_head: false, ..default }),
@@ -132,18 +131,15 @@ async fn main() -> Result<()> {
         [Profile::S3, Profile::S3Measured, Profile::S3Express, Profile::OneWritePerSecond]
     {
         println!("{profile:?}, 100 commits/s through {PROCESS_COUNT} nodes");
-        for (label, publishing) in orders.into_iter().chain(settings) {
+        for (label, publishing) in settings {
             report_latency(label, start_cluster(profile, true, publishing).await?).await?;
         }
         report_latency("store only", start_cluster(profile, false, default).await?).await?;
         let cluster = start_cluster(profile, true, default).await?;
         cluster.fail_overlapping_swaps();
         report_latency("409 for overlapping swaps", cluster).await?;
-        for (label, publishing) in orders {
-            report_reads(label, start_cluster(profile, true, publishing).await?).await?;
-            let cluster = start_cluster(profile, true, publishing).await?;
-            report_lone_commits(&format!("{label}, lone commits"), cluster).await?;
-        }
+        report_reads("default", start_cluster(profile, true, default).await?).await?;
+        report_lone_commits("lone commits", start_cluster(profile, true, default).await?).await?;
     }
     println!("S3, 1,000 commits/s, committer cut off");
     report_takeover("from everything", true, true).await?;

@@ -1,6 +1,6 @@
 //! The public operations on one branch.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use crate::log::{LogReader, View};
 use crate::operations::{
     MaintenanceOperation, Request, decide_request, find_replay, validate_write_id,
 };
-use crate::peer::{EpochWatch, PeerClient};
+use crate::peer::PeerClient;
 use crate::reader::{ReadRoute, Reader};
 use crate::routing::Router;
 use crate::{
@@ -63,7 +63,6 @@ impl Branch {
         let log = LogReader::new(heads.clone(), peers.clone());
         let view = View::new(heads.clone(), peers.clone(), log.clone());
         let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
-        peers.epoch_watch.get_or_init(|| Arc::downgrade(&router) as Weak<dyn EpochWatch>);
         let followers = Followers::new(heads.clone(), peers.clone(), view.clone(), router.clone());
         let reader =
             Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone(), followers.clone());
@@ -251,7 +250,7 @@ impl Branch {
     /// Whether the branch exists and retains `version`, or the latest, in the newest head that this
     /// process has seen. It makes no request.
     pub fn is_known_readable(&self, version: Option<u64>) -> bool {
-        let Ok(Some(published)) = self.0.heads.get_published_head() else { return false };
+        let Ok(Some(published)) = self.0.heads.get_known_head() else { return false };
         let state = &published.head.state;
         let versions = state.control.bounds.min_version.max(1)..=state.version;
         state.control.is_live && version.is_none_or(|version| versions.contains(&version))
@@ -272,8 +271,7 @@ impl Branch {
                 return Err(Error::new(cause.code, message));
             }
             for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
-                let stored =
-                    self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+                let stored = self.read_existing_head().await?;
                 let control = &stored.head.state.control;
                 let position = *first_position.get_or_insert(control.requested_position);
                 if control.get_checkpoint_position() >= position {
@@ -387,13 +385,12 @@ impl Branch {
     /// Returns a head whose state has every commit acknowledged before this call, or `None` if the
     /// name has never been used. It is at least as new as the store's at the time of this call.
     pub async fn read_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        self.0.peers.read_published_head().await
+        self.0.heads.read_head().await
     }
 
-    /// Like [`read_head`](Self::read_head), but the store has held the head as it is.
-    pub(crate) async fn read_confirmed_head(&self) -> Result<Arc<StoredHead>> {
-        let published = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
-        self.0.peers.confirm_head(published).await
+    /// Like [`read_head`](Self::read_head), but a name that has never been used is an error.
+    pub(crate) async fn read_existing_head(&self) -> Result<Arc<StoredHead>> {
+        self.read_head().await?.ok_or_else(|| self.create_not_found_error())
     }
 
     /// Fails once this process has stopped answering for the branch. It makes no request.

@@ -183,10 +183,7 @@ impl Node {
     }
 
     async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {
-        let mut stored = read_head_once(&self.context, name.clone()).await?;
-        if stored.as_ref().is_some_and(|stored| !stored.head.staged.is_empty()) {
-            stored = Box::pin(self.get_branch(name.as_str())?.read_head()).await?;
-        }
+        let stored = read_head_once(&self.context, name.clone()).await?;
         let Some(stored) = stored else { return Ok(None) };
         let state = &stored.head.state;
         let info =

@@ -57,12 +57,7 @@ pub struct ThreadPools {
 /// `journal/staged-commits.md` has the gain and the cost of each setting.
 #[derive(Clone, Copy, Debug)]
 pub struct PublishOptions {
-    /// Whether a swap names intents whose puts are still in flight, which saves about 40 ms a commit.
-    /// Off by default: a takeover cannot tell a staged intent that the store has lost from one that
-    /// was never put, so it undoes an acknowledged commit instead of reporting damage. Turn it on
-    /// only for a store that never loses an object. See `journal/bug-lost-staged-intent.md`.
-    pub stages_intents: bool,
-    /// The time between the puts of intents that do not wait for a swap, in median put latencies.
+    /// The time between the puts of intents, in median put latencies.
     pub intent_spacing: f64,
     /// Whether an intent repeats the earlier batches that are not yet durable.
     pub repeats_batches: bool,
@@ -79,7 +74,6 @@ pub struct PublishOptions {
 impl Default for PublishOptions {
     fn default() -> Self {
         Self {
-            stages_intents: false,
             intent_spacing: 0.4,
             repeats_batches: true,
             swap_hedge_delay: 0.5,

@@ -97,10 +97,7 @@ fn describe_role_change(branch: &Branch, epoch: Epoch) -> PeerResponse {
     let has_moved =
         |it: &Arc<StoredHead>| it.head.sequence > epoch.sequence && !it.head.is_held_by(epoch);
     match branch.0.heads.get_latest().filter(has_moved) {
-        Some(stored) => PeerResponse::Head {
-            stored: Some((stored.bytes.clone(), stored.etag.clone())),
-            acknowledged: None,
-        },
+        Some(stored) => PeerResponse::Head(Some((stored.bytes.clone(), stored.etag.clone()))),
         None => PeerResponse::NotCommitter,
     }
 }
@@ -143,19 +140,13 @@ async fn answer_as_committer(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
-        PeerRequest::ReadHead { known_sequence, known_position, reads_store } => {
-            let published = match reads_store {
+        PeerRequest::ReadHead { known_sequence, reads_store } => {
+            let stored = match reads_store {
                 true => Box::pin(branch.read_head()).await?,
-                false => branch.0.heads.get_published_head()?,
+                false => branch.0.heads.get_known_head()?,
             };
-            let acknowledged =
-                published.filter(|it| !it.is_stored() && it.head.state.position > known_position);
-            let stored =
-                branch.0.heads.get_known_head()?.filter(|it| it.head.sequence > known_sequence);
-            PeerResponse::Head {
-                stored: stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())),
-                acknowledged: acknowledged.map(|published| Box::new(published.head.clone())),
-            }
+            let stored = stored.filter(|stored| stored.head.sequence > known_sequence);
+            PeerResponse::Head(stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
         PeerRequest::ReadBatches { after_position, last_position } => {
             let batches =

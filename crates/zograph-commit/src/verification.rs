@@ -77,7 +77,7 @@ impl Branch {
         let last_pass = &Mutex::new(VerificationReport::default());
         // An object that is missing is damage only if no collector can have deleted it meanwhile.
         let result = retry_while_changing(self, || async move {
-            let roots = Roots::read_confirmed(self).await?;
+            let roots = Roots::read(self).await?;
             let verifier = Verifier { roots, runs, report: Mutex::default() };
             verifier.verify_roots().await?;
             let marker_result = self.0.heads.verify_marker(&verifier.roots.stored.head).await;

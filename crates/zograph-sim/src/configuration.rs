@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use zograph_commit::{NodeOptions, PublishOptions};
+use zograph_commit::NodeOptions;
 use zograph_emulator::Profile;
 use zograph_table::TableOptions;
 
@@ -77,10 +77,6 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
             checkpoint_intent_count: random.choose_item(&[4, 12, 40, 128]),
             max_pending_requests: random.choose_item(&[1, 3, 8, 1000, 1000]),
             max_logged_commit_bytes: random.choose_item(&[0, 400, 4 << 20, 4 << 20]),
-            publishing: PublishOptions {
-                stages_intents: random.sample_bool(0.5),
-                ..PublishOptions::default()
-            },
             ..NodeOptions::default()
         },
         table: if has_small_tables { small_tables } else { TableOptions::default() },

@@ -179,16 +179,6 @@ impl Store {
         puts.send_once(key, &(bytes.len() as u64).into(), backend.put(key, bytes)).await
     }
 
-    /// Like [`Store::put_once`], but returns `false` instead of replacing an object.
-    #[boxed_future]
-    pub async fn create_once(&self, key: &str, bytes: Bytes) -> Result<bool> {
-        check_key(key)?;
-        let Shared { backend, puts, .. } = &*self.shared;
-        let size = TransferSize::from(bytes.len() as u64);
-        let request = async { backend.put_if(key, bytes, None).await.check_definite() };
-        puts.send_once(key, &size, request).await
-    }
-
     /// Like [`Store::try_acquire_swap_hedge`], for a put.
     pub fn try_acquire_put_hedge(&self) -> bool {
         self.shared.puts.try_acquire_hedge()

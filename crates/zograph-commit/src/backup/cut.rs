@@ -76,7 +76,7 @@ async fn read_heads(node: &Node, busy_names: &BTreeSet<String>) -> Result<Cut> {
     let mut names = node.list_branch_names(None, usize::MAX).await?;
     names.sort_by_key(|name| busy_names.contains(name.as_str()));
     let read_head = |name: BranchName| async move {
-        let stored = node.get_branch(name.as_str())?.read_confirmed_head().await?;
+        let stored = node.get_branch(name.as_str())?.read_existing_head().await?;
         Ok((name.to_string(), stored))
     };
     stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS).try_collect().await

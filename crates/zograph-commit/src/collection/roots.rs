@@ -81,23 +81,8 @@ impl Roots {
         Ok(Self { pins: roots.snapshot.list_all_pins().await?, ..roots })
     }
 
-    /// Like [`read`](Self::read), from a head that the store has held. Only such a head names the
-    /// intents that the collector keeps: an acknowledged one may name their duplicates.
-    pub(crate) async fn read_confirmed(branch: &Branch) -> Result<Self> {
-        let roots = Self::read(branch).await?;
-        if roots.stored.is_stored() {
-            return Ok(roots);
-        }
-        Self::load(branch, branch.0.peers.confirm_head(roots.stored).await?).await
-    }
-
     pub(super) async fn read_without_pins(branch: &Branch) -> Result<Self> {
-        let (published, snapshot) = branch.read_state().await?;
-        // Bounds and checkpoints justify deletions only once they are confirmed. If the log has
-        // advanced since, `published` still counts every intent that it stages as undecided.
-        let confirmed = branch.0.peers.confirm_head(published.clone()).await?;
-        let is_same_state = confirmed.head.state.position == snapshot.position();
-        let stored = if is_same_state { confirmed } else { published };
+        let (stored, snapshot) = branch.read_state().await?;
         let bounds = snapshot.get_control().bounds;
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
     }
@@ -243,7 +228,7 @@ impl Branch {
     /// files of other branches. Its memory grows with the history: it is meant for checks.
     #[boxed_future]
     pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
-        let (roots, name) = (Roots::read_confirmed(self).await?, self.name());
+        let (roots, name) = (Roots::read(self).await?, self.name());
         let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);
         let mut ranges = roots.scan_files(u64::MAX);
         while let Some((range, files)) = ranges.try_next().await? {

@@ -73,8 +73,8 @@ impl Marks {
     }
 
     /// Unpublished intents beyond the first pages wait until the log around them expires, which
-    /// saves listing the millions that are retained. Void markers stay forever: the delayed put of a
-    /// replaced committer would otherwise succeed, and it would acknowledge a commit that is undone.
+    /// saves listing the millions that are retained. Void markers stay: the delayed put of a committer
+    /// of format 2 would otherwise succeed, and it would acknowledge a commit that is undone.
     fn scan_unreachable_intents<'a>(&'a self, roots: &'a Roots, is_copy: bool) -> Pages<'a> {
         let parse = move |object: &ObjectInfo| parse_intent_key(roots.branch.name(), &object.key);
         let is_recent = move |page: &[ObjectInfo]| {

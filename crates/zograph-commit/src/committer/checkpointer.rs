@@ -89,8 +89,8 @@ async fn write_checkpoint(
     flush: &Flush,
 ) -> Result<()> {
     let Flush { namer, trees } = flush;
-    // The collector keeps only the intents that a stored head has confirmed.
-    let stored = committer.heads.wait_for_position(sealed.position()).await?;
+    let stored = committer.heads.get_known_head()?;
+    let stored = stored.ok_or_else(|| committer.scope.create_not_found_error())?;
     let mut runs = Vec::new();
     for (stored_tree, tree) in trees.iter().zip(sealed.layout.trees.values()) {
         let layers = tree.layers.iter().zip(&tree.orders);

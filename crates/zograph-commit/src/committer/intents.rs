@@ -4,23 +4,19 @@
 //! as the first of several overlapping puts finishes, rather than after the slowest earlier one.
 
 use std::collections::VecDeque;
-use std::iter::successors;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use zograph_store::{Store, StoreError, Task, encode_object};
+use zograph_store::{StoreError, Task, encode_object};
 
 use super::Committer;
 use super::sequencer::Group;
 use crate::format::BLOCKING_BATCH_BYTES;
 use crate::format::{AttemptId, Reply};
-use crate::format::{
-    Batch, EncodedBatch, Epoch, Head, Intent, IntentRef, MAX_STAGED_INTENTS, StagedIntent,
-};
+use crate::format::{Batch, EncodedBatch, Epoch, Head, Intent, IntentRef};
 use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
@@ -38,11 +34,8 @@ const MAX_UNCONFIRMED_BATCHES: usize = 48;
 /// A conservative rate of encoding and uploading, for the delay before a put is repeated.
 const BYTES_PER_MICROSECOND: usize = 100;
 
-/// While a swap that stages intents is in flight, the time between their puts, in median put latencies.
-const STAGED_INTENT_SPACING: f64 = 0.6;
-
-/// A larger batch does not wait for its swap, because encoding and uploading it take time too.
-const EARLY_PUT_BYTES: usize = 128 << 10;
+/// The first batch of an epoch is hedged early if it is smaller.
+const MAX_EARLY_HEDGE_BYTES: usize = 128 << 10;
 
 /// A put that is this late is probably lost, so its repeat counts as a retry.
 const MAX_HEDGE_AGE: Duration = Duration::from_millis(500);
@@ -67,7 +60,6 @@ pub(super) struct UnconfirmedBatch {
     time_ms: u64,
     closed_at: Instant,
     is_durable: bool,
-    has_stored_reply: bool,
     put_count: u32,
     /// When to put the batch again if it is still not durable.
     repeat_at: Instant,
@@ -88,7 +80,10 @@ enum PutState {
 
 /// An intent that holds a position beyond the stored head's confirmed state.
 struct StartedIntent {
-    extent: StagedIntent,
+    number: u64,
+    /// The intent holds the positions after this one, up to `last_position`.
+    previous_position: u64,
+    last_position: u64,
     state: PutState,
     started_at: Instant,
     time_ms: u64,
@@ -101,8 +96,6 @@ pub(super) struct IntentPipeline {
     open_group: Option<Group>,
     batches: VecDeque<UnconfirmedBatch>,
     intents: Vec<StartedIntent>,
-    /// The intents that the first head of the epoch stages. They have the first numbers.
-    reserved: Vec<StagedIntent>,
     next_number: u64,
     last_closed_at: Option<Instant>,
     /// The puts that have failed since the last success.
@@ -118,8 +111,13 @@ impl SharedBatch {
 }
 
 impl StartedIntent {
+    /// Whether the intent holds the record after `position`.
+    fn extends(&self, position: u64) -> bool {
+        (self.previous_position..self.last_position).contains(&position)
+    }
+
     fn to_reference(&self, epoch: Epoch) -> IntentRef {
-        IntentRef { epoch, number: self.extent.number, last_position: self.extent.last_position }
+        IntentRef { epoch, number: self.number, last_position: self.last_position }
     }
 }
 
@@ -136,48 +134,18 @@ fn send_replies(committer: &Committer, replies: Vec<(AttemptId, Reply)>) {
     committer.publisher_wakeup.notify_one();
 }
 
-/// Lists the fewest of `intents` that continue the log from `position` as far as possible.
-fn find_chain<'a>(
-    intents: impl Iterator<Item = &'a StartedIntent> + Clone,
-    position: u64,
-) -> Vec<&'a StartedIntent> {
-    let find_extension = |position: u64| {
-        let extensions = intents.clone().filter(|intent| intent.extent.extends(position));
-        extensions.max_by_key(|intent| intent.extent.last_position)
-    };
-    successors(find_extension(position), |it| find_extension(it.extent.last_position)).collect()
-}
-
-/// Creates an intent, and returns whether it is durable. The put is conditional, because a takeover
-/// may have given the name to a void marker.
-async fn put_intent(store: &Store, key: &str, body: Bytes) -> Result<bool, StoreError> {
-    // An intermediary may have sent the put twice, and returned the second response.
-    Ok(store.create_once(key, body.clone()).await? || store.get(key).await?.bytes == body)
-}
-
 impl IntentPipeline {
-    pub(super) fn new(committer: Arc<Committer>, reserved: Vec<StagedIntent>) -> Self {
+    pub(super) fn new(committer: Arc<Committer>) -> Self {
         Self {
             committer,
             open_group: None,
             batches: VecDeque::new(),
             intents: Vec::new(),
-            reserved,
             next_number: 0,
             last_closed_at: None,
             failure_count: 0,
             puts: FuturesUnordered::new(),
         }
-    }
-
-    /// Whether intents are reserved, and no record has arrived to use or to replace them.
-    pub(super) fn has_unused_reservation(&self) -> bool {
-        self.next_number == 0 && !self.reserved.is_empty() && self.open_group.is_none()
-    }
-
-    /// Promises never to put the reserved intents that have not been put, so that a head may drop them.
-    pub(super) fn cancel_reservation(&mut self) {
-        self.next_number = self.next_number.max(self.reserved.len() as u64);
     }
 
     /// Whether no record follows `position`.
@@ -190,11 +158,6 @@ impl IntentPipeline {
     pub(super) fn get_age_after(&self, position: u64, now: Instant) -> Duration {
         let oldest = self.batches.iter().find(|batch| batch.snapshot.position() > position);
         oldest.map_or(Duration::ZERO, |batch| now - batch.closed_at)
-    }
-
-    /// Whether an unconfirmed record up to `position` has a reply that its sender reads from the head.
-    pub(super) fn has_stored_reply(&self, position: u64) -> bool {
-        self.select_batches(&(0..=position)).any(|batch| batch.has_stored_reply)
     }
 
     /// The state after the unconfirmed batch that ends at `position`.
@@ -228,15 +191,11 @@ impl IntentPipeline {
         }
     }
 
-    /// Starts the puts that are due, and returns when the next may be. If `is_staging`, each swap
-    /// closes a batch, and only a large or long-delayed one is put ahead of its swap.
-    pub(super) fn start_puts(&mut self, now: Instant, is_staging: bool) -> Option<Instant> {
+    /// Starts the puts that are due, and returns when the next may be.
+    pub(super) fn start_puts(&mut self, now: Instant) -> Option<Instant> {
         let scope = self.committer.scope.clone();
-        let mut next_batch_at = self.open_group.as_ref().filter(|_| self.can_close()).map(|open| {
-            let spacing = match is_staging && open.byte_count < EARLY_PUT_BYTES {
-                true => STAGED_INTENT_SPACING,
-                false => self.committer.get_publish_options().intent_spacing,
-            };
+        let mut next_batch_at = self.open_group.as_ref().filter(|_| self.can_close()).map(|_| {
+            let spacing = self.committer.get_publish_options().intent_spacing;
             let delay = scope.store().get_median_put_latency().mul_f64(spacing);
             self.last_closed_at.map_or(now, |time| time + delay)
         });
@@ -264,7 +223,7 @@ impl IntentPipeline {
         let store = self.committer.scope.store();
         let position = batch.shared.batch.previous_position;
         let is_in_flight =
-            |it: &StartedIntent| it.state == PutState::InFlight && it.extent.extends(position);
+            |it: &StartedIntent| it.state == PutState::InFlight && it.extends(position);
         match batch.put_count {
             0 => true,
             _ if now < batch.closed_at + MAX_HEDGE_AGE && self.intents.iter().any(is_in_flight) => {
@@ -282,69 +241,27 @@ impl IntentPipeline {
 
     pub(super) fn record_put(&mut self, number: u64, is_durable: bool) {
         self.failure_count = if is_durable { 0 } else { self.failure_count + 1 };
-        let Some(intent) = self.intents.iter_mut().find(|it| it.extent.number == number) else {
+        let Some(intent) = self.intents.iter_mut().find(|it| it.number == number) else {
             return;
         };
         intent.state = if is_durable { PutState::Durable } else { PutState::Failed };
         for batch in &mut self.batches {
-            batch.is_durable |=
-                is_durable && intent.extent.extends(batch.shared.batch.previous_position);
+            batch.is_durable |= is_durable && intent.extends(batch.shared.batch.previous_position);
         }
     }
 
     /// Appends to `head` the fewest intents that hold the longest durable prefix.
     pub(super) fn confirm_intents(&self, head: &mut Head) {
-        let durable = self.intents.iter().filter(|intent| intent.state == PutState::Durable);
-        self.append_chain(head, &find_chain(durable, head.state.position));
-        let undecided =
-            self.intents.iter().find(|it| it.extent.last_position > head.state.position);
-        head.next_intent_number = undecided.map_or(self.next_number, |it| it.extent.number);
-    }
-
-    /// Returns `stored` with its durable staged intents appended, if they go beyond `position`. Its
-    /// `next_intent_number` stays, because a later head may confirm any of the staged intents.
-    pub(super) fn acknowledge_intents(&self, stored: &Head, position: u64) -> Option<Head> {
-        let is_usable = |intent: &&StartedIntent| {
-            intent.state == PutState::Durable && stored.staged.contains(&intent.extent)
-        };
-        let chain = find_chain(self.intents.iter().filter(is_usable), stored.state.position);
-        (chain.last()?.extent.last_position > position).then(|| {
-            let mut head = stored.clone();
-            self.append_chain(&mut head, &chain);
-            // Only a stored head delivers them.
-            head.clear_replies();
-            head
-        })
-    }
-
-    fn append_chain(&self, head: &mut Head, chain: &[&StartedIntent]) {
-        for intent in chain {
-            let positions = head.state.position + 1..=intent.extent.last_position;
+        while let Some(intent) = (self.intents.iter())
+            .filter(|it| it.state == PutState::Durable && it.extends(head.state.position))
+            .max_by_key(|intent| intent.last_position)
+        {
+            let positions = head.state.position + 1..=intent.last_position;
             let batches = self.select_batches(&positions).map(|batch| &batch.shared.batch);
             head.append_intent(intent.to_reference(head.epoch), batches);
         }
-    }
-
-    /// The staged intents of `head`, followed by as many other unconfirmed ones as fit.
-    pub(super) fn list_staged_intents(&self, head: &Head) -> Vec<StagedIntent> {
-        let added = (self.intents.iter().filter(|intent| intent.state != PutState::Failed))
-            .map(|intent| intent.extent)
-            .filter(|it| it.last_position > head.state.position && !head.staged.contains(it));
-        head.staged.iter().copied().chain(added).take(MAX_STAGED_INTENTS).collect()
-    }
-
-    /// Whether staging intents in `next` would name records that `stored` cannot publish.
-    pub(super) fn needs_staging(&self, stored: &Head, next: &Head) -> bool {
-        let find_end = |staged: &[StagedIntent], position: u64| {
-            let is_usable =
-                |it: &&StartedIntent| it.state != PutState::Failed && staged.contains(&it.extent);
-            let chain = find_chain(self.intents.iter().filter(is_usable), position);
-            chain.last().map_or(position, |intent| intent.extent.last_position)
-        };
-        let staged = self.list_staged_intents(next);
-        (self.open_group.is_some() && self.can_close() && staged.len() < MAX_STAGED_INTENTS)
-            || find_end(&staged, next.state.position)
-                > find_end(&stored.staged, stored.state.position)
+        let undecided = self.intents.iter().find(|it| it.last_position > head.state.position);
+        head.next_intent_number = undecided.map_or(self.next_number, |it| it.number);
     }
 
     /// Answers the requests of the batches that end at `positions`, which must be published.
@@ -360,7 +277,7 @@ impl IntentPipeline {
 
     /// Removes the batches up to `position`, which a stored head has confirmed.
     pub(super) fn take_confirmed(&mut self, position: u64) -> Vec<UnconfirmedBatch> {
-        self.intents.retain(|intent| intent.extent.last_position > position);
+        self.intents.retain(|intent| intent.last_position > position);
         let count = self.batches.partition_point(|batch| batch.snapshot.position() <= position);
         self.batches.drain(..count).collect()
     }
@@ -369,14 +286,12 @@ impl IntentPipeline {
         self.batches.len() < MAX_UNCONFIRMED_BATCHES
     }
 
-    /// Makes a batch of the records that are in none yet, unless too many are unconfirmed.
-    pub(super) fn close_batch(&mut self, now: Instant) {
-        let can_close = self.can_close();
-        let Some(group) = self.open_group.take_if(|_| can_close) else { return };
+    /// Makes a batch of the records that are in none yet.
+    fn close_batch(&mut self, now: Instant) {
+        let Some(group) = self.open_group.take() else { return };
         let Group { records, replies, byte_count, snapshot } = group;
         let (replies, meters) =
             replies.into_iter().map(|(id, it, meter)| ((id, it), meter)).unzip();
-        let has_stored_reply = records.iter().any(|record| record.reply.is_some());
         let batch =
             Batch { previous_position: snapshot.position() - records.len() as u64, records };
         self.batches.push_back(UnconfirmedBatch {
@@ -385,7 +300,6 @@ impl IntentPipeline {
             time_ms: self.committer.scope.store().estimate_clock_ms(),
             closed_at: now,
             is_durable: false,
-            has_stored_reply,
             put_count: 0,
             repeat_at: now,
             replies,
@@ -418,7 +332,7 @@ impl IntentPipeline {
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
         let mut repeat_delay = committer.scope.estimate_put_latency();
-        if self.next_number == 0 && byte_count < EARLY_PUT_BYTES {
+        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES {
             // The first batch is often the only one, and then no later intent repeats it.
             repeat_delay = committer.scope.context.swap_hedge_delay.get_delay(repeat_delay);
         }
@@ -457,15 +371,10 @@ impl IntentPipeline {
         committer.scope.increment_counter(Counter::Intents);
         let previous_position = shared_batches[0].batch.previous_position;
         let last_position = shared_batches[shared_batches.len() - 1].batch.get_last_position();
-        let mut extent =
-            StagedIntent { number: self.next_number, previous_position, last_position };
-        if !self.reserved.contains(&extent) {
-            self.cancel_reservation();
-            extent.number = self.next_number;
-        }
-        self.next_number += 1;
         let intent = StartedIntent {
-            extent,
+            number: self.next_number,
+            previous_position,
+            last_position,
             state: PutState::InFlight,
             started_at: Instant::now(),
             time_ms,
@@ -474,6 +383,7 @@ impl IntentPipeline {
         let put = self.create_put(&intent, byte_count > BLOCKING_BATCH_BYTES);
         self.puts.push(committer.scope.runtime().spawn(put));
         self.intents.push(intent);
+        self.next_number += 1;
     }
 
     /// Looks in the background for each intent that `head` confirms at least `min_age` after its put
@@ -502,7 +412,7 @@ impl IntentPipeline {
         is_large: bool,
     ) -> impl Future<Output = (u64, bool)> + use<> {
         let (committer, shared_batches) = (self.committer.clone(), intent.batches.clone());
-        let (epoch, number, time_ms) = (committer.epoch, intent.extent.number, intent.time_ms);
+        let (epoch, number, time_ms) = (committer.epoch, intent.number, intent.time_ms);
         let encode = move || {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
             encode_object(&Intent { epoch, number, time_ms, batches })
@@ -514,10 +424,10 @@ impl IntentPipeline {
                 encode()
             };
             let key = committer.scope.name().format_intent_key(epoch, number);
-            let result = put_intent(committer.scope.store(), &key, body).await;
+            let result = committer.scope.store().put_once(&key, body).await;
             let result =
                 result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent"));
-            (number, result.unwrap_or(false))
+            (number, result.is_ok())
         }
     }
 }

@@ -1,8 +1,7 @@
 //! Names intents in the head, and releases the replies of the records that are published.
 //!
 //! A record is published once a stored head names a chain of durable intents up to it. A swap
-//! *confirms* the intents that are known to be durable. With `stages_intents` it also *stages* those
-//! whose puts are in flight, so that a commit waits for the slower of two puts instead of their sum.
+//! *confirms* the intents that are known to be durable, and names no others.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,13 +24,6 @@ use crate::log::Published;
 /// request from a failed committer.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// How long acknowledged records stay unconfirmed if no other swap follows, in median put latencies.
-/// Direct readers wait for that, but an immediate swap would delay a client's next commit.
-const CONFIRMATION_DELAY: f64 = 0.5;
-
-/// The same for a lone request, whose confirmation the release of the role usually includes.
-const LONE_CONFIRMATION_DELAY: Duration = Duration::from_millis(250);
 
 /// A restore of the store takes longer. One between an intent's put and its swap deletes the intent,
 /// and can put back the head that the swap replaces, with the same ETag.
@@ -67,12 +59,8 @@ struct Publisher {
     swaps: SwapSender,
     /// The newest head that the store is known to have held.
     current: Arc<StoredHead>,
-    /// The head with the furthest published state: a stored or an acknowledged one.
-    published: Arc<StoredHead>,
-    /// `current` plus the durable prefix of the log. It keeps every intent that any swap has staged.
+    /// `current` plus the durable prefix of the log.
     next: Head,
-    /// Since when `published` has been ahead of `current`, or `current` has had reserved intents.
-    unconfirmed_since: Option<Instant>,
     /// Since when requests have been pending without the head advancing.
     waiting_since: Option<Instant>,
     /// Whether a request waited when the last swap was sent.
@@ -90,23 +78,20 @@ pub(super) async fn run_publisher(
     stored: Arc<StoredHead>,
     mut groups: mpsc::UnboundedReceiver<Group>,
 ) -> EndReason {
-    committer.heads.set_local_epoch(committer.epoch);
     let mut next = stored.head.clone();
     next.clear_replies();
     let mut publisher = Publisher {
-        pipeline: IntentPipeline::new(committer.clone(), next.staged.clone()),
+        pipeline: IntentPipeline::new(committer.clone()),
         swaps: SwapSender::new(committer.clone()),
         committer: committer.clone(),
         next,
-        published: stored.clone(),
-        unconfirmed_since: stored.head.get_staged_position().map(|_| Instant::now()),
         current: stored,
         waiting_since: None,
         is_round_urgent: false,
     };
     loop {
         let now = Instant::now();
-        let position = publisher.published.head.state.position;
+        let position = publisher.current.head.state.position;
         if publisher.swaps.get_round_start().is_some_and(|start| now > start + ABANDON_TIMEOUT)
             || publisher.pipeline.get_age_after(position, now) > ABANDON_TIMEOUT
         {
@@ -128,7 +113,6 @@ pub(super) async fn run_publisher(
             }
             Some((number, is_durable)) = publisher.pipeline.puts.next() => {
                 publisher.pipeline.record_put(number, is_durable);
-                publisher.publish_records();
             }
             Some(response) = publisher.swaps.requests.next() => {
                 if let Some((sequence, outcome)) = response {
@@ -136,7 +120,6 @@ pub(super) async fn run_publisher(
                 }
             }
             Some(group) = groups.recv(), if is_accepting => {
-                publisher.unconfirmed_since.take_if(|_| publisher.pipeline.has_unused_reservation());
                 publisher.pipeline.push_group(group);
                 while let Ok(group) = groups.try_recv() {
                     publisher.pipeline.push_group(group);
@@ -151,9 +134,7 @@ pub(super) async fn run_publisher(
 impl Publisher {
     /// Starts the puts, swaps and probes that are due, and returns when the next may be.
     fn start_requests(&mut self, now: Instant) -> Instant {
-        let is_staging = self.is_staging(now);
-        // The first batch may need no swap.
-        self.pipeline.start_puts(now, is_staging);
+        let next_put = self.pipeline.start_puts(now);
         let is_swap_due = match self.swaps.get_round_start() {
             None => self.is_swap_needed(now),
             Some(_) => {
@@ -164,26 +145,11 @@ impl Publisher {
                 self.swaps.acquire_swap(now)
             }
         };
-        if is_swap_due && is_staging {
-            self.pipeline.close_batch(now);
-        }
-        let next_put = self.pipeline.start_puts(now, is_staging);
         if is_swap_due {
             self.start_swap(now);
         }
-        let confirmation =
-            self.get_confirmation_time().filter(|_| self.swaps.get_round_start().is_none());
-        let deadlines = [next_put, self.swaps.start_probe(now), confirmation];
+        let deadlines = [next_put, self.swaps.start_probe(now)];
         deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min)
-    }
-
-    /// Staging makes a reader without a route to the committer wait for the next swap. That would be
-    /// every reader if the committer has no address, and a long wait if the store throttles swaps.
-    fn is_staging(&self, now: Instant) -> bool {
-        self.committer.get_publish_options().stages_intents
-            && matches!(self.next.role, Role::Held { address: Some(_), .. })
-            && !self.swaps.is_throttled(now)
-            && !self.pipeline.is_failing()
     }
 
     /// Whether a request or another process waits for the next head.
@@ -191,20 +157,11 @@ impl Publisher {
         self.committer.count_pending() > 0 || self.committer.is_contended()
     }
 
-    fn get_confirmation_time(&self) -> Option<Instant> {
-        let is_lone = self.committer.has_lone_request() || self.pipeline.has_unused_reservation();
-        let delay = match is_lone {
-            true => LONE_CONFIRMATION_DELAY,
-            false => self.committer.scope.estimate_put_latency().mul_f64(CONFIRMATION_DELAY),
-        };
-        self.unconfirmed_since.map(|start| start + delay)
-    }
-
     /// Tells flow control what waits for the store.
     fn report_load(&mut self, now: Instant) {
         let put_latency = self.committer.scope.store().get_median_put_latency();
         let max_age = QUEUE_TIME.max(put_latency * MAX_PUBLICATION_PUT_COUNT);
-        let position = self.published.head.state.position;
+        let position = self.current.head.state.position;
         let is_behind = self.pipeline.get_age_after(position, now) > max_age;
         let mut deferred_count = 0;
         if self.swaps.is_throttled(now) {
@@ -222,20 +179,11 @@ impl Publisher {
         self.pipeline.confirm_intents(&mut self.next);
         let position = self.next.state.position;
         let is_drained = self.committer.attempts.lock().is_drained();
-        let is_confirmation_due = self.get_confirmation_time().is_some_and(|time| now >= time);
-        if (is_drained || is_confirmation_due) && self.pipeline.has_unused_reservation() {
-            self.pipeline.cancel_reservation();
-            self.next.staged.clear();
-        }
         if is_drained && self.pipeline.ends_at(position) {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
-        if position > self.published.head.state.position
-            || self.pipeline.has_stored_reply(position)
-            || is_confirmation_due
-            || (self.is_staging(now) && self.pipeline.needs_staging(&self.current.head, &self.next))
-        {
+        if position > self.current.head.state.position {
             return true;
         }
         self.waiting_since =
@@ -250,9 +198,6 @@ impl Publisher {
 
     fn start_swap(&mut self, now: Instant) {
         self.pipeline.confirm_intents(&mut self.next);
-        if self.is_staging(now) {
-            self.next.staged = self.pipeline.list_staged_intents(&self.next);
-        }
         self.next.sequence = self.current.head.sequence + 1;
         // An earlier swap of the round may win, and no further round would then be due.
         if self.swaps.get_round_start().is_none() {
@@ -292,8 +237,7 @@ impl Publisher {
         self.pipeline.repair_confirmed_intents(&stored.head, MIN_RESTORE_TIME);
         self.swaps.end_round();
         self.waiting_since = None;
-        self.unconfirmed_since.take_if(|_| !self.pipeline.has_unused_reservation());
-        self.publish_records();
+        self.publish_records(&previous.head);
         let commit_count = stored.head.state.version - previous.head.state.version;
         self.committer.scope.context.counters.record_swap(commit_count);
         let batches = self.pipeline.take_confirmed(stored.head.state.position);
@@ -302,39 +246,19 @@ impl Publisher {
         (!stored.head.is_held_by(self.committer.epoch)).then_some(EndReason::Released)
     }
 
-    /// Publishes the records that `current` confirms, or stages in intents that are durable. No other
-    /// intent counts: a takeover reads only those that the stored head names.
-    fn publish_records(&mut self) {
-        let position = self.published.head.state.position;
-        let head = self.pipeline.acknowledge_intents(&self.current.head, position);
-        match head.map(|head| Arc::new(StoredHead::from_acknowledged(head))) {
-            Some(acknowledged) => self.publish(acknowledged),
-            None if self.current.head.state.position >= position => {
-                self.publish(self.current.clone())
-            }
-            None => {}
-        }
-        if self.published.head.state.position > self.current.head.state.position {
-            self.unconfirmed_since.get_or_insert_with(Instant::now);
-        }
-    }
-
-    /// Makes the state of `head` readable, and only then answers the requests of its new records.
-    fn publish(&mut self, head: Arc<StoredHead>) {
-        let previous = std::mem::replace(&mut self.published, head.clone());
-        let positions = previous.head.state.position + 1..=head.head.state.position;
+    /// Makes the state of `current` readable, and only then answers the requests of the records after `previous`.
+    fn publish_records(&mut self, previous: &Head) {
+        let head = self.current.clone();
+        let positions = previous.state.position + 1..=head.head.state.position;
         let Some(snapshot) = self.pipeline.find_snapshot(*positions.end()) else { return };
         let committer = self.committer.clone();
-        let commit_count = head.head.state.version - previous.head.state.version;
+        let commit_count = head.head.state.version - previous.state.version;
         committer.scope.context.counters.add(Counter::Commits, commit_count);
         for batch in self.pipeline.list_encoded_batches(&positions) {
             committer.recent_batches.lock().push_batch(batch);
         }
         let ratio = compute_backlog_ratio(&head.head, snapshot.layout.count_memtable_bytes());
         committer.attempts.lock().set_backlog_ratio(ratio);
-        if !head.is_stored() {
-            committer.heads.observe_acknowledged(head.clone());
-        }
         committer.view.adopt_published(committer.epoch, Published { head, snapshot });
         self.pipeline.send_replies(&positions);
     }

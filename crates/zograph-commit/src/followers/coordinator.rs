@@ -56,9 +56,8 @@ impl Coordinator {
 
     /// Locks the state of the epoch of `committer`, after sampling its progress.
     fn lock_state(&self, committer: &Committer, now: Instant) -> MappedMutexGuard<'_, State> {
-        let published = self.heads.get_published_head().ok().flatten();
-        let version = published.map_or(0, |published| published.head.state.version);
-        let sequence = self.heads.get_latest().map_or(0, |stored| stored.head.sequence);
+        let (version, sequence) =
+            self.heads.get_latest().map_or((0, 0), |it| (it.head.state.version, it.head.sequence));
         let (epoch, has_pending_requests) = (committer.get_epoch(), committer.count_pending() > 0);
         let count_misses = || self.heads.scope.context.tables.get_cache_statistics().miss_count;
         let mut state = MutexGuard::map(self.state.lock(), |state| {

@@ -191,7 +191,7 @@ impl Term<'_> {
         loop {
             let call = self.call_committer(PeerRequest::AwaitRoleChange);
             match timeout(SUBSCRIPTION_DURATION * 2, call).await {
-                Ok(Some(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
+                Ok(Some(PeerResponse::Head(Some((bytes, etag))))) => {
                     let _ = self.followers.heads.observe_head_object(bytes, etag, 0);
                     sleep(HEARTBEAT_INTERVAL).await;
                 }
@@ -209,7 +209,7 @@ impl Term<'_> {
         loop {
             if !peers.committer.is_unreachable(self.head.epoch) {
                 let _ = timeout(BASE_TIMEOUT, peers.request_head(self.head, false)).await;
-                if let Ok(Some(published)) = heads.get_published_head()
+                if let Ok(Some(published)) = heads.get_known_head()
                     && let Err(error) = view.catch_up(published).await
                 {
                     tracing::debug!(branch = %heads.scope.name(), %error, "cannot apply the log");

@@ -122,10 +122,8 @@ pub struct Head {
     pub tree_versions: BTreeMap<TreeId, u64>,
     /// The published intents since the checkpoint.
     pub intents: IntentIndex,
-    /// The intents beyond `state` that this head names without knowing that they are durable. One is
-    /// published as soon as it is durable and continues `state` or another that is published.
-    /// Every later head of `epoch` keeps it until its `state` includes the intent's last position,
-    /// unless its put has not started and never will.
+    /// The intents beyond `state` that an earlier release has named before they were durable. The
+    /// upgrade resolves them before the head is used.
     pub staged: Vec<StagedIntent>,
     /// No intent of `epoch` with a lower number holds a record beyond the confirmed state.
     #[serde(deserialize_with = "deserialize_counter")]
@@ -134,8 +132,7 @@ pub struct Head {
     pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
 }
 
-/// A head as it was read from, or written to, the store, or an
-/// [acknowledged head](Self::from_acknowledged).
+/// A head as it was read from, or written to, the store.
 #[derive(Debug)]
 pub struct StoredHead {
     pub head: Head,
@@ -151,18 +148,6 @@ impl fmt::Display for Epoch {
 }
 
 impl StoredHead {
-    /// Wraps a stored head to which its committer has appended durable staged intents. Its state is
-    /// published and final, but no object holds it, and the head that confirms it may name other
-    /// intents for the same positions.
-    pub(crate) fn from_acknowledged(head: Head) -> Self {
-        Self { head, etag: ETag(String::new()), bytes: Bytes::new() }
-    }
-
-    /// False for an acknowledged head.
-    pub(crate) fn is_stored(&self) -> bool {
-        !self.bytes.is_empty()
-    }
-
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
         if read_format_version(key, &bytes)? == 1 {
@@ -262,11 +247,6 @@ impl Head {
     /// sequence of the head.
     pub(crate) fn get_file_sequence(&self) -> u64 {
         self.sequence.max(self.state.control.bounds.min_file_sequence)
-    }
-
-    /// The last position of the staged intents, if there are any.
-    pub(crate) fn get_staged_position(&self) -> Option<u64> {
-        self.staged.iter().map(|intent| intent.last_position).max()
     }
 
     /// The number of intents that a new reader must fetch.

@@ -29,6 +29,12 @@ struct Format1Head {
 }
 
 impl Head {
+    /// Whether the head at `key` has format 1 or staged intents.
+    pub(crate) fn needs_upgrade(key: &str, bytes: &[u8]) -> Result<bool, StoreError> {
+        Ok(read_format_version(key, bytes)? == 1
+            || !decode_object::<Self>(key, bytes)?.staged.is_empty())
+    }
+
     /// Decodes the object at `key`, without a database ID; `None` if it has a later format.
     pub(crate) fn decode_format_1(key: &str, bytes: &[u8]) -> Result<Option<Self>, StoreError> {
         if read_format_version(key, bytes)? > 1 {

@@ -41,10 +41,6 @@ pub(crate) struct HeadTracker {
     pub(crate) guard: Arc<HeadGuard>,
     /// `None` before the first head, and again once the guard has found damage.
     latest: Observable<Option<Arc<StoredHead>>>,
-    /// The furthest acknowledged head; see [`StoredHead::from_acknowledged`].
-    acknowledged: Mutex<Option<Arc<StoredHead>>>,
-    /// The last epoch whose committer has recorded its acknowledged heads here.
-    local_epoch: Mutex<Option<Epoch>>,
     store_reads: Coalescer,
     polls: Coalescer,
     last_read_latency: Mutex<Duration>,
@@ -55,18 +51,7 @@ impl HeadTracker {
     pub(crate) fn new(scope: BranchScope) -> Arc<Self> {
         let guard = scope.context.identity.get_guard(scope.name());
         let (latest, store_reads, polls, last_read_latency, marker_put) = Default::default();
-        let (acknowledged, local_epoch) = Default::default();
-        Arc::new(Self {
-            scope,
-            guard,
-            latest,
-            acknowledged,
-            local_epoch,
-            store_reads,
-            polls,
-            last_read_latency,
-            marker_put,
-        })
+        Arc::new(Self { scope, guard, latest, store_reads, polls, last_read_latency, marker_put })
     }
 
     /// How long the latest read of the head from the store took.
@@ -92,15 +77,6 @@ impl HeadTracker {
             latest.as_ref().is_none_or(|stored| !stored.head.is_held_by(epoch))
         };
         drop(self.latest.wait_for(has_ended).await);
-    }
-
-    /// Waits until this process has seen a stored head that confirms `position`.
-    pub(crate) async fn wait_for_position(&self, position: u64) -> Result<Arc<StoredHead>> {
-        let is_confirmed = |latest: &Option<Arc<StoredHead>>| {
-            latest.as_ref().is_none_or(|stored| stored.head.state.position >= position)
-        };
-        drop(self.latest.wait_for(is_confirmed).await);
-        self.get_known_head()?.ok_or_else(|| self.scope.create_not_found_error())
     }
 
     /// Waits until this process has seen a head with `sequence` or a later one.
@@ -149,7 +125,7 @@ impl HeadTracker {
     }
 
     /// Returns a head at least as new as the store's at the time of this call, or `None` if the
-    /// name has never been used. If it has staged intents, it may lack acknowledged commits.
+    /// name has never been used.
     pub(crate) async fn read_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
         let create_read = || self.clone().fetch_head(true);
         self.store_reads
@@ -210,36 +186,6 @@ impl HeadTracker {
     pub(crate) fn get_known_head(&self) -> Result<Option<Arc<StoredHead>>> {
         let latest = self.get_latest();
         self.check_head_integrity().map(|()| latest)
-    }
-
-    /// The stored or acknowledged head with the furthest state that this process may read.
-    pub(crate) fn get_published_head(&self) -> Result<Option<Arc<StoredHead>>> {
-        // In this order, so that `latest` is not of an earlier epoch than `acknowledged`.
-        let acknowledged = self.acknowledged.lock().clone();
-        let Some(latest) = self.get_known_head()? else { return Ok(None) };
-        let is_ahead = |it: &Arc<StoredHead>| {
-            it.head.epoch == latest.head.epoch
-                && it.head.state.position > latest.head.state.position
-        };
-        Ok(Some(acknowledged.filter(is_ahead).unwrap_or(latest)))
-    }
-
-    /// Records an acknowledged head, after a stored head of its epoch.
-    pub(crate) fn observe_acknowledged(&self, acknowledged: Arc<StoredHead>) {
-        let get_order = |it: &StoredHead| (it.head.epoch.sequence, it.head.state.position);
-        let mut furthest = self.acknowledged.lock();
-        if furthest.as_deref().map(get_order) < Some(get_order(&acknowledged)) {
-            *furthest = Some(acknowledged);
-        }
-    }
-
-    /// Promises that every acknowledged head of `epoch` is recorded here before anyone learns of it.
-    pub(crate) fn set_local_epoch(&self, epoch: Epoch) {
-        *self.local_epoch.lock() = Some(epoch);
-    }
-
-    pub(crate) fn is_local_epoch(&self, epoch: Epoch) -> bool {
-        *self.local_epoch.lock() == Some(epoch)
     }
 
     /// Records a head that the store has held. `min_sequence` is the sequence of the newest head
@@ -306,6 +252,9 @@ impl HeadTracker {
         self.check_head_integrity()?;
         let (key, min_sequence) = (self.scope.name().head_key(), self.guard.get_sequence());
         let object = match self.get_head_object(is_hedged).await? {
+            Some(object) if min_sequence == 0 && Head::needs_upgrade(key, &object.bytes)? => {
+                Box::pin(self.resolve_first_head(Some(object))).await?
+            }
             Some(object) if read_format_version(key, &object.bytes)? > 1 => Some(object),
             object if min_sequence > 0 => {
                 let state = if object.is_some() { "has format version 1" } else { "is missing" };

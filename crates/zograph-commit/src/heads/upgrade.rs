@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use zograph_store::{
     FORMAT_VERSION, StoreError, SwapOutcome, boxed_future, compute_backoff, encode_object,
+    read_format_version,
 };
 
 use super::{HeadTracker, read_database_id};
@@ -119,10 +120,35 @@ async fn upgrade_unvisited_heads(
 }
 
 impl HeadTracker {
-    /// Handles a head of format 1 that a read has returned. On success the head has format 2.
+    /// Replaces a head with staged intents by a vacant one that has finished or undone each of them.
+    async fn resolve_staged_intents(&self) -> Result<()> {
+        let (store, key) = (self.scope.store(), self.scope.name().head_key());
+        loop {
+            let object = store.get(key).await?;
+            let StoredHead { mut head, etag, .. } =
+                StoredHead::decode(key, object.bytes, object.etag)?;
+            if head.staged.is_empty() {
+                return Ok(());
+            }
+            self.ensure_marker(&head).await?;
+            self.finish_intents(&mut head).await?;
+            let epoch =
+                Epoch { sequence: head.sequence + 1, nonce: store.runtime().generate_u64() };
+            head.start_epoch(epoch, Role::Vacant { is_contended: false });
+            let outcome = store.swap(key, encode_object(&head), Some(&etag)).await;
+            if !matches!(outcome, SwapOutcome::Applied(_)) {
+                sleep(RELEASE_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Handles a head that a read has returned and that [needs an upgrade](Head::needs_upgrade).
     #[boxed_future]
     pub(crate) async fn upgrade_on_read(&self) -> Result<()> {
-        let context = &self.scope.context;
+        let (context, key) = (&self.scope.context, self.scope.name().head_key());
+        if read_format_version(key, &context.store.get(key).await?.bytes)? > 1 {
+            return self.scope.limit_read_time(self.resolve_staged_intents()).await;
+        }
         if !self.is_main() {
             let id = read_database_id(context).await?.ok_or_else(create_missing_database_error)?;
             return self.upgrade_head(id).await.map(drop);

@@ -31,7 +31,7 @@ const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(5);
 /// An estimate of the memory of a branch without rows.
 const BRANCH_BYTES: u64 = 16 * 1024;
 
-/// A stored or acknowledged head, and the snapshot at its position.
+/// A head, and the snapshot at its position.
 #[derive(Clone)]
 pub(crate) struct Published {
     pub(crate) head: Arc<StoredHead>,
@@ -154,20 +154,13 @@ impl View {
         });
     }
 
-    /// Stops referring to files that checkpoints and rewrites have replaced, and to intents that an
-    /// acknowledged head has named and the stored one does not.
+    /// Stops referring to files that checkpoints and rewrites have replaced.
     #[boxed_future]
     pub(crate) async fn apply_deferred_edits(&self) {
         let _guard = self.update_lock.lock().await;
         self.current.send_if_modified(|current| {
             if let Some(published) = &mut current.published {
                 Layout::apply_deferred_edits(&mut published.snapshot.layout);
-                if let Some(latest) = self.heads.get_latest()
-                    && !published.head.is_stored()
-                    && latest.head.state == published.head.head.state
-                {
-                    published.head = latest;
-                }
             }
             // The position is unchanged, so no waiter can proceed.
             false
@@ -226,7 +219,7 @@ impl View {
             };
             if is_needed {
                 // The newest head serves the readers queued behind this one too.
-                let newest = self.heads.get_published_head()?.unwrap_or_else(|| head.clone());
+                let newest = self.heads.get_known_head()?.unwrap_or_else(|| head.clone());
                 let published = Box::pin(self.build_state(newest)).await?;
                 self.replace(published.clone(), Appender::Follower);
                 return Ok(published);

@@ -1,7 +1,7 @@
 //! Calls the other processes of one branch, and tracks whether its committer answers.
 
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,7 +10,7 @@ use zograph_store::{boxed_future, decode_object, encode_object};
 
 use super::monitor::CommitterMonitor;
 use super::standby_client::Subscription;
-use super::{Envelope, EpochWatch, Event, PeerRequest, PeerResponse, Roster};
+use super::{Envelope, Event, PeerRequest, PeerResponse, Roster};
 use crate::context::BranchScope;
 use crate::format::{Head, Role, StoredHead};
 use crate::heads::{Coalescer, HeadTracker};
@@ -29,20 +29,17 @@ pub(crate) struct PeerClient {
     /// The newest roster, and when it arrived.
     roster: Mutex<Option<(Arc<Roster>, Instant)>>,
     pub(super) subscription: Mutex<Option<Subscription>>,
-    /// Set when the branch is opened.
-    pub(crate) epoch_watch: OnceLock<Weak<dyn EpochWatch>>,
     head_reads: Coalescer,
     this: Weak<Self>,
 }
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (roster, subscription, epoch_watch, head_reads)) =
-            (heads.scope.clone(), Default::default());
+        let (scope, (roster, subscription, head_reads)) = (heads.scope.clone(), Default::default());
         let committer = CommitterMonitor::new(scope.clone());
         Arc::new_cyclic(|this| {
             let this = this.clone();
-            Self { scope, heads, committer, roster, subscription, epoch_watch, head_reads, this }
+            Self { scope, heads, committer, roster, subscription, head_reads, this }
         })
     }
 
@@ -144,16 +141,16 @@ impl PeerClient {
         }
     }
 
-    /// Like [`read_published_head`](Self::read_published_head), but through the committer if there is
+    /// Like [`HeadTracker::read_head`], but through the committer if there is
     /// one, because hundreds of servers reading one key would exceed the store's request limit.
     pub(crate) async fn read_shared_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
         let known = self.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
-        let Some(known) = known else { return self.read_published_head().await };
+        let Some(known) = known else { return self.heads.read_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);
         self.head_reads
             .refresh(self.scope.runtime(), self.heads.get_read_spacing(), create_read)
             .await?;
-        self.heads.get_published_head()
+        self.heads.get_known_head()
     }
 
     /// Reads the head from the committer and then from the store, in the background, if that is due.
@@ -181,27 +178,18 @@ impl PeerClient {
     async fn fetch_head_from_committer(self: Arc<Self>, known: Arc<StoredHead>) -> Result<()> {
         match timeout(self.get_peer_read_timeout(), self.request_head(&known.head, true)).await {
             Ok(Some(result)) => result,
-            _ => self.read_published_head().await.map(drop),
+            _ => self.heads.read_head().await.map(drop),
         }
     }
 
-    /// Records the heads that the committer of `known` reports; `None` if it reports none.
+    /// Records the head that the committer of `known` reports; `None` if it reports none.
     #[boxed_future]
     pub(crate) async fn request_head(&self, known: &Head, reads_store: bool) -> Option<Result<()>> {
-        let published = self.heads.get_published_head().ok()??;
-        let (known_sequence, known_position) = (known.sequence, published.head.state.position);
-        let request = PeerRequest::ReadHead { known_sequence, known_position, reads_store };
+        let request = PeerRequest::ReadHead { known_sequence: known.sequence, reads_store };
         let response = self.call_committer(known, request).await?.ok()?;
-        let PeerResponse::Head { stored, acknowledged } = response else { return None };
-        if let Some((bytes, etag)) = stored
-            && let Err(error) = self.heads.observe_head_object(bytes, etag, known_sequence)
-        {
-            return Some(Err(error));
-        }
-        if let Some(head) = acknowledged {
-            self.heads.observe_acknowledged(Arc::new(StoredHead::from_acknowledged(*head)));
-        }
-        Some(Ok(()))
+        let PeerResponse::Head(stored) = response else { return None };
+        let observe = |(bytes, etag)| self.heads.observe_head_object(bytes, etag, known.sequence);
+        Some(stored.map_or(Ok(()), observe))
     }
 
     /// After this time a reader turns from the committer to the store.

@@ -3,7 +3,6 @@
 mod client;
 mod detector;
 mod monitor;
-mod publication;
 mod roster;
 mod standby_client;
 
@@ -16,12 +15,11 @@ pub(crate) use detector::{
     BASE_TIMEOUT, Event, FailureDetector, HeadSample, Health, Heartbeat, Observer, WATCH_DELAY,
     scale_timeout,
 };
-pub(crate) use publication::EpochWatch;
 pub(crate) use roster::{Applicant, FollowerReport, ReadRate, Roster, StandbyBriefing};
 pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
-use crate::format::{EncodedBatch, Epoch, Head, Reply};
+use crate::format::{EncodedBatch, Epoch, Reply};
 use crate::operations::Attempt;
 use crate::{DatabaseId, Result, TransportError};
 
@@ -45,12 +43,10 @@ pub(crate) enum PeerRequest {
         demand: Demand,
     },
     Ping,
-    /// Asks for every commit that the committer has acknowledged.
+    /// Asks for the newest head that the committer has seen.
     ReadHead {
         known_sequence: u64,
-        known_position: u64,
-        /// Whether the committer first reads the stored head. If not, the answer is fresh only
-        /// together with the caller's own read of a head of the same epoch.
+        /// Whether the committer first reads the head from the store. If not, the answer may be stale.
         reads_store: bool,
     },
     /// Asks for published batches that the committer still has in memory.
@@ -100,12 +96,8 @@ pub(crate) enum PeerResponse {
     },
     Credit(Credit),
     Acknowledged,
-    Head {
-        /// `None` if the head still has the known sequence.
-        stored: Option<(Bytes, ETag)>,
-        /// `None` unless it is beyond both the stored head and the known position.
-        acknowledged: Option<Box<Head>>,
-    },
+    /// `None` if the head still has the known sequence.
+    Head(Option<(Bytes, ETag)>),
     Batches(Vec<EncodedBatch>),
     NotCommitter,
     Failed,

@@ -68,7 +68,7 @@ impl PeerClient {
         let call = async move {
             let call =
                 client.call_peer(&address, Lane::Commits, &head, PeerRequest::AwaitRoleChange);
-            if let Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) =
+            if let Ok(Ok(PeerResponse::Head(Some((bytes, etag))))) =
                 timeout(SUBSCRIPTION_DURATION * 2, call).await
             {
                 // The successor starts with a backlog, which delays its answers as an overload would.
@@ -102,7 +102,7 @@ impl PeerClient {
                     Ok(Ok(PeerResponse::Watching { is_committer_responsive })) => {
                         record_watch(is_committer_responsive)
                     }
-                    Ok(Ok(PeerResponse::Head { stored: Some((bytes, etag)), .. })) => {
+                    Ok(Ok(PeerResponse::Head(Some((bytes, etag))))) => {
                         return drop(self.heads.observe_head_object(bytes, etag, 0));
                     }
                     _ => break,

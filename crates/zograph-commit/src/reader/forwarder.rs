@@ -232,7 +232,7 @@ impl Reader {
             {
                 break;
             }
-            Box::pin(self.peers.read_published_head()).await?;
+            Box::pin(self.heads.read_head()).await?;
             if self.heads.get_latest().is_some_and(|it| it.head.epoch == head.epoch) {
                 if self.has_waited_for_roster(head, start) {
                     break;
@@ -326,8 +326,8 @@ impl Reader {
                 Outcome::Unreachable => {}
             }
             if self.peers.committer.is_unreachable(stored.head.epoch) {
-                // Any answer needs a successor if the head has staged intents, and this finds one.
-                let _ = self.peers.read_published_head().await;
+                // Finds a successor, which has the next roster.
+                let _ = self.heads.read_head().await;
             }
             // The committer replaces failed followers, possibly by this process.
             let pause = sleep(PING_INTERVAL);

@@ -13,16 +13,13 @@ use zograph_store::{ETag, SwapOutcome, compute_backoff, encode_object};
 use super::Router;
 use crate::committer::Committer;
 use crate::context::REQUEST_TIMEOUT;
-use crate::format::{Epoch, Head, Role, StagedIntent, StoredHead};
+use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::Recovery;
 use crate::peer::{FailureDetector, PeerRequest};
 use crate::retired_names::{self, NameUse};
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
-
-/// A claim stages this many intents for the first record: its put, and two hedges.
-const RESERVED_INTENT_COUNT: u64 = 3;
 
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
@@ -109,23 +106,7 @@ impl Router {
             self.scope.runtime().spawn(self.view.clone().preload_state(stored)).detach();
         }
         let address = self.scope.context.options.address.clone();
-        // The claim of an idle branch also names the intent of its first record, which then needs
-        // no swap. A name's first record must wait for its marker instead.
-        let position = head.state.position;
-        let reserves_intents = self.scope.context.options.publishing.stages_intents
-            && address.is_some()
-            && head.role == (Role::Vacant { is_contended: false })
-            && position > 0;
         head.start_epoch(epoch, Role::Held { address, generation: 0 });
-        if reserves_intents {
-            // Local reads need not wait for the committer to start: it has acknowledged nothing.
-            self.heads.set_local_epoch(epoch);
-            head.staged.extend((0..RESERVED_INTENT_COUNT).map(|number| StagedIntent {
-                number,
-                previous_position: position,
-                last_position: position + 1,
-            }));
-        }
         let start_times = [start, Instant::now()];
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.scope.increment_counter(Counter::FailedSwaps);

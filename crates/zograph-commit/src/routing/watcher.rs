@@ -7,8 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{Task, encode_object, run_hedged};
 
@@ -17,7 +15,7 @@ use super::outbox::Outbox;
 use crate::format::{Head, StoredHead};
 use crate::observable::Observable;
 use crate::operations::Attempt;
-use crate::peer::{EpochWatch, Event, FailureDetector, HeadSample, Health, scale_timeout};
+use crate::peer::{Event, FailureDetector, HeadSample, Health, scale_timeout};
 
 const CHECK_INTERVAL: Duration = scale_timeout(50);
 /// A head read or a probe that is slower is given up. The limit doubles each time.
@@ -39,13 +37,6 @@ struct Shared {
 pub(crate) struct Watcher {
     shared: Arc<Shared>,
     _task: Task<()>,
-}
-
-impl EpochWatch for Router {
-    fn watch_epoch(self: Arc<Self>, head: &Head) -> BoxFuture<'static, ()> {
-        let watcher = self.join_watcher(head, true);
-        async move { watcher.wait_for_epoch_end().await }.boxed()
-    }
 }
 
 impl Router {

@@ -46,9 +46,8 @@ async fn start_cluster(seed: u64) -> Result<Cluster> {
 }
 
 /// Like [`start_cluster`], with a reader that cannot be appointed, and so must forward every read.
-async fn start_cluster_with_pure_reader(seed: u64, stages_intents: bool) -> Result<Cluster> {
-    let mut options = NodeOptions::default();
-    options.publishing.stages_intents = stages_intents;
+async fn start_cluster_with_pure_reader(seed: u64) -> Result<Cluster> {
+    let options = NodeOptions::default();
     let cluster = Cluster::start(seed, Profile::S3, READER + 1, true, options.clone()).await?;
     cluster.restart_without_address(READER, options);
     (0..READER).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
@@ -233,9 +232,9 @@ async fn read_through_failed_successors(seed: u64) -> Result<u64> {
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_is_no_follower_forwards_every_read_through_failed_committers() -> Result<()>
 {
-    for (seed, stages_intents) in (7..11).flat_map(|seed| [(seed, false), (seed, true)]) {
+    for seed in 7..11 {
         for takeover_count in [1, 4] {
-            let cluster = start_cluster_with_pure_reader(seed, stages_intents).await?;
+            let cluster = start_cluster_with_pure_reader(seed).await?;
             let reader = cluster.get_main(READER)?;
             let faults = async {
                 sleep(Duration::from_secs(2)).await;
@@ -253,7 +252,7 @@ async fn a_reader_that_is_no_follower_forwards_every_read_through_failed_committ
             let ((share, _), ()) = run_under_load(&cluster, 1..READER, scenario).await?;
             let counts = [Counter::StateLoads, Counter::FailedForwards, Counter::Takeovers]
                 .map(|counter| get_count(&cluster, READER, counter));
-            let case = format!("seed {seed}, {stages_intents}, {takeover_count} takeovers");
+            let case = format!("seed {seed}, {takeover_count} takeovers");
             assert_eq!((share, counts), (1.0, [0; 3]), "{case}");
         }
     }

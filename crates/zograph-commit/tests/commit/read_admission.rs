@@ -71,17 +71,8 @@ fn compute_p99(commits: &[(u64, Duration)]) -> Duration {
 #[tokio::test(start_paused = true)]
 async fn a_step_to_more_reads_than_the_network_carries_is_refused_and_commits_go_on() -> Result<()>
 {
-    for stages_intents in [false, true] {
-        check_step_of_reads(stages_intents).await?;
-    }
-    Ok(())
-}
-
-async fn check_step_of_reads(stages_intents: bool) -> Result<()> {
     const SERVER_COUNT: usize = 100;
-    let mut options = NodeOptions::default();
-    options.publishing.stages_intents = stages_intents;
-    let cluster = start_cluster_with(SERVER_COUNT, options).await?;
+    let cluster = start_cluster_with(SERVER_COUNT, NodeOptions::default()).await?;
     cluster.limit_call_rate(8000);
     let alone = run_increments(&cluster, 0..SERVER_COUNT, 200.0, 1000, 100).await?;
     let (beside, answer_counts) = tokio::join!(
@@ -169,19 +160,16 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
 
 #[tokio::test(start_paused = true)]
 async fn processes_that_all_load_a_busy_branch_are_paced_and_the_excess_is_refused() -> Result<()> {
-    for (stages_intents, has_takeover) in
-        [(false, false), (false, true), (true, false), (true, true)]
-    {
-        check_pacing_of_loads(stages_intents, has_takeover).await?;
+    for has_takeover in [false, true] {
+        check_pacing_of_loads(has_takeover).await?;
     }
     Ok(())
 }
 
 /// A committer sends the log from its memory, unless the log precedes its takeover.
-async fn check_pacing_of_loads(stages_intents: bool, has_takeover: bool) -> Result<()> {
+async fn check_pacing_of_loads(has_takeover: bool) -> Result<()> {
     const SERVER_COUNT: usize = 300;
-    let mut options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
-    options.publishing.stages_intents = stages_intents;
+    let options = NodeOptions { checkpoint_intent_count: 1000, ..NodeOptions::default() };
     let cluster = Cluster::start(7, Profile::S3, SERVER_COUNT, true, options).await?;
     if !has_takeover {
         cluster.get_main(0)?.write(create_write("first", "fill large 20 100000")).await?;
@@ -236,19 +224,11 @@ async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() ->
 /// Each sender reports when a read arrives, so that read must not look like a backlog.
 #[tokio::test(start_paused = true)]
 async fn the_limit_recovers_although_each_sender_has_few_reads() -> Result<()> {
-    // Without staging a read needs fewer calls, so the same limit takes a slower network.
-    check_recovery_of_limit(true, 2500).await?;
-    check_recovery_of_limit(false, 2000).await
-}
-
-async fn check_recovery_of_limit(stages_intents: bool, calls_per_s: u32) -> Result<()> {
     const SERVER_COUNT: usize = 400;
-    let mut options = NodeOptions::default();
-    options.publishing.stages_intents = stages_intents;
-    let cluster = start_cluster_with(SERVER_COUNT, options).await?;
+    let cluster = start_cluster_with(SERVER_COUNT, NodeOptions::default()).await?;
     let congest_network = async {
         sleep(Duration::from_secs(3)).await;
-        cluster.limit_call_rate(calls_per_s);
+        cluster.limit_call_rate(2000);
         sleep(Duration::from_secs(4)).await;
         cluster.limit_call_rate(1_000_000);
     };
@@ -326,26 +306,22 @@ async fn only_the_committer_of_a_busy_branch_paces_its_forks() -> Result<()> {
 async fn the_sides_of_a_partition_do_not_exceed_the_limit_of_the_store_for_the_head() -> Result<()>
 {
     const SERVER_COUNT: usize = 40;
-    for stages_intents in [false, true] {
-        let mut options = NodeOptions::default();
-        options.publishing.stages_intents = stages_intents;
-        let cluster = start_cluster_with(SERVER_COUNT, options).await?;
-        let measure_rate = async {
-            sleep(Duration::from_secs(4)).await;
-            cluster.partition_peers_into((0..4).map(|side| side * 10..side * 10 + 10));
-            sleep(Duration::from_secs(8)).await;
-            let start_count = cluster.count_head_gets();
-            sleep(Duration::from_secs(20)).await;
-            (cluster.count_head_gets() - start_count) / 20
-        };
-        let (commits, _, gets_per_s) = tokio::join!(
-            run_increments(&cluster, 0..SERVER_COUNT, 100.0, 3300, 100),
-            offer_steady_reads(&cluster, SERVER_COUNT, 100, 33),
-            measure_rate
-        );
-        commits?;
-        assert!(gets_per_s * 10 <= 5500, "{stages_intents}: {gets_per_s} gets a second");
-    }
+    let cluster = start_cluster_with(SERVER_COUNT, NodeOptions::default()).await?;
+    let measure_rate = async {
+        sleep(Duration::from_secs(4)).await;
+        cluster.partition_peers_into((0..4).map(|side| side * 10..side * 10 + 10));
+        sleep(Duration::from_secs(8)).await;
+        let start_count = cluster.count_head_gets();
+        sleep(Duration::from_secs(20)).await;
+        (cluster.count_head_gets() - start_count) / 20
+    };
+    let (commits, _, gets_per_s) = tokio::join!(
+        run_increments(&cluster, 0..SERVER_COUNT, 100.0, 3300, 100),
+        offer_steady_reads(&cluster, SERVER_COUNT, 100, 33),
+        measure_rate
+    );
+    commits?;
+    assert!(gets_per_s * 10 <= 5500, "{gets_per_s} gets a second");
     Ok(())
 }
 

@@ -25,11 +25,11 @@ pub async fn check_storage(session: &Session) {
 }
 
 /// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
-/// apart from void markers and those that it has written itself.
+/// apart from those that it has written itself.
 pub async fn check_collection(session: &Session) {
     let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
     sleep(EXPIRY_DELAY).await;
-    let old_keys = &cluster.store.list_keys() - &cluster.store.list_void_marker_keys();
+    let old_keys = cluster.store.list_keys();
     let reachable_keys =
         match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
             Ok(Ok(keys)) => keys,

@@ -19,7 +19,7 @@ use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreError, SwapOutcome,
 };
 
-use super::audit::{Audit, is_intent_key};
+use super::audit::Audit;
 use super::{ProcessId, Simulator};
 
 /// The kind of a request.
@@ -27,7 +27,6 @@ use super::{ProcessId, Simulator};
 pub enum StoreOperation {
     Get,
     List,
-    /// Includes the create-only puts of intents and void markers.
     Put,
     Swap,
     Delete,
@@ -201,20 +200,14 @@ impl SimulatedStore {
         *observed = version.max(*observed);
     }
 
-    /// Returns the latest published version of `branch`, or 0. It includes stored staged intents.
+    /// Returns the latest published version of `branch`, or 0.
     pub fn get_published_version(&self, branch: &str) -> u64 {
         self.state.lock().audit.publication_times_ms.get(branch).map_or(0, Vec::len) as u64
     }
 
     /// Returns the published lower bound of the versions of `branch`, or 0.
     pub fn get_min_version(&self, branch: &str) -> u64 {
-        let states = &self.state.lock().audit.published_states;
-        states.get(branch).map_or(0, |state| state.control.bounds.min_version)
-    }
-
-    /// Returns the keys of the void markers, without a request.
-    pub fn list_void_marker_keys(&self) -> BTreeSet<String> {
-        self.state.lock().audit.void_marker_keys.clone()
+        self.inspect_head(branch, |head| head.state.control.bounds.min_version).unwrap_or(0)
     }
 
     /// Returns when `version` was published.
@@ -415,8 +408,7 @@ impl Backend for StoreClient {
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        let operation = if is_intent_key(key) { StoreOperation::Put } else { StoreOperation::Swap };
-        let plan = self.plan_request(operation, key);
+        let plan = self.plan_request(StoreOperation::Swap, key);
         let arguments = (key.to_owned(), bytes, expected.cloned());
         let response = self.write(plan, arguments, |store, (key, bytes, expected)| async move {
             store.apply_swap(&key, &bytes, expected.as_ref()).await

@@ -22,7 +22,6 @@ async fn merge_and_delete_forks(session: &Session) {
         commit_change(session, MAIN_BRANCH, Change::Merge { source: fork, version, on_conflict })
             .await;
         commit_change(session, fork, Change::Delete).await;
-        // A reader of a head with staged intents would read it again.
         sleep(Duration::from_millis(500)).await;
         store.release_requests();
         sleep(Duration::from_millis(300)).await;

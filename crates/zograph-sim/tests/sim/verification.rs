@@ -12,7 +12,6 @@ use crate::scenario::*;
 #[test]
 fn a_verification_does_not_miss_the_duplicate_intents_that_a_collector_deletes() {
     let mut options = create_options(9);
-    options.node.publishing.stages_intents = true;
     options.node.checkpoint_intent_count = 10_000;
     run_scenario(6, options, |session| async move {
         let cluster = &session.cluster;

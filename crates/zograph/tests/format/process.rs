@@ -28,7 +28,7 @@ pub(crate) struct SharedStore {
     pub(crate) swap_lock: Arc<RwLock<()>>,
     /// Objects whose keys have this suffix cannot be read.
     pub(crate) denied_suffix: Arc<Mutex<Option<&'static str>>>,
-    /// Larger conditional puts fail.
+    /// Puts of larger intents fail.
     pub(crate) max_object_bytes: usize,
     /// Appended to every ETag, so changing it acts as a copy of each object onto itself.
     pub(crate) etag_suffix: Arc<Mutex<&'static str>>,
@@ -120,16 +120,17 @@ impl Backend for Connection {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
-        self.admit_request((!key.starts_with("probes/")).into()).await.put(key, bytes).await
+        let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
+        if key.starts_with("intents/") && bytes.len() > self.store.max_object_bytes {
+            return Err(StoreError::unavailable("no space left on device"));
+        }
+        objects.put(key, bytes).await
     }
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
         if key.starts_with("heads/") {
             drop(self.store.swap_lock.read().await);
-        }
-        if bytes.len() > self.store.max_object_bytes {
-            return SwapOutcome::Unknown(StoreError::unavailable("no space left on device"));
         }
         let suffix = *self.store.etag_suffix.lock();
         let expected =

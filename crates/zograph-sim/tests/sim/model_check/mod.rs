@@ -5,7 +5,6 @@
 
 mod collection;
 mod commit;
-mod staging;
 
 use std::fmt::Debug;
 use std::hash::Hash;

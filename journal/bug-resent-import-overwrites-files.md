@@ -16,3 +16,5 @@
 A reviewing model found one more open form: a file's deletion and a compaction with `drop_tombstones` count as such a conflict. Overwriting only the
 conflicting file would narrow all of these, and was not tried.
 So does [an annotation after an import with unchanged edges](bug-annotation-hides-import.md), since the fix for that was undone.
+
+All of these forms were [closed later](import-visibility.md).

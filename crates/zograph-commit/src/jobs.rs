@@ -12,13 +12,13 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use zograph_store::{Task, boxed_future};
-use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, Run, TreeId};
 
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, decode_row};
 use crate::operations::{
     BACKUP_JOB_KIND, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
-    MaintenanceOperation, Request, RewriteWriter, check_length, encode_write_id_key,
-    validate_write_id,
+    MaintenanceOperation, Request, RewriteWriter, check_length, encode_first_job_key,
+    encode_write_id_key, validate_write_id,
 };
 use crate::state::compute_order;
 use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
@@ -80,21 +80,15 @@ impl Job {
         &self.base
     }
 
-    /// Returns the position at which the first job with `write_id` was opened, if that is an earlier
-    /// job whose failure makes a client resend its request.
-    #[boxed_future]
-    pub async fn find_first_attempt_position(&self, write_id: &str) -> Result<Option<u64>> {
-        let own_key = encode_write_id_key(&self.id().encode_key());
-        let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
-        let mut scanner = self.base.scan(SETTING_TREE, range, ScanOptions::default());
-        let mut positions = Vec::new();
-        while let Some(entry) = scanner.next().await? {
-            if entry.key != own_key && entry.value.as_deref() == Some(write_id.as_bytes()) {
-                // The rows of a system tree are stamped with positions.
-                positions.push(entry.version);
-            }
-        }
-        Ok(positions.into_iter().min())
+    /// Returns the version at which the first job with this job's write ID was opened. Jobs count
+    /// since the last one that failed with a refusal, after which no client resends its request.
+    pub async fn read_first_version(&self) -> Result<u64> {
+        let Some(hash) = self.entry.write_id_hash else { return Ok(self.base.version()) };
+        let first_job = self.base.get_row(SETTING_TREE, &encode_first_job_key(hash)).await?;
+        Ok(match first_job {
+            Some::<(JobId, u64)>((id, version)) if id != self.id() => version,
+            _ => self.base.version(),
+        })
     }
 
     /// Sets the progress that the next heartbeat publishes. `phase` is cut to 32 bytes.
@@ -196,6 +190,15 @@ impl Job {
     /// Closes the job as failed, unless it has ended. Afterwards it can no longer publish.
     pub async fn fail(&self, error: Error) -> Result<()> {
         self.branch.close_job(self.id(), JobState::Failed(error)).await
+    }
+}
+
+impl Transaction {
+    /// Returns whether a job with a write ID, besides the one that this transaction publishes, is
+    /// open or can be restarted.
+    pub async fn has_other_write_jobs(&self) -> Result<bool> {
+        let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
+        Ok(self.scan(SETTING_TREE, range, 2).await?.len() > 1)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The commit log.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
     Branch, Error, ErrorCode, LogEntry, Result, Snapshot, Transaction,
@@ -17,6 +18,9 @@ use crate::{
 /// The entries that a page of the log reads at once, and the size at which it reads no more.
 const MAX_RANGE_LENGTH: usize = 1_024;
 const MAX_RANGE_BYTES: usize = 256 << 10;
+
+/// Starts the details of a log entry that has an attachment. No [`CommitKind`] is encoded as this.
+const ATTACHMENT_MARKER: u8 = 0x7f;
 
 /// One version of one branch, which names one state forever.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,13 +56,32 @@ impl CommitDetails {
         transaction.set_log_details(encode_row(self));
     }
 
+    /// Like [`Self::attach`], with an `attachment` that only later jobs read.
+    pub(crate) fn attach_with(&self, attachment: &Bytes, transaction: &mut Transaction) {
+        transaction.set_log_details(encode_row(&(ATTACHMENT_MARKER, attachment, self)));
+    }
+
+    /// Returns the kind of the commit `entry`, and its attachment.
+    pub(crate) fn decode_attachment(entry: &LogEntry) -> Result<(CommitKind, Option<&[u8]>)> {
+        Ok((Self::decode(entry)?.0.kind, split_attachment(&entry.details).0))
+    }
+
     /// Also returns the metadata, which follows the details if there is any.
     fn decode(entry: &LogEntry) -> Result<(Self, Metadata)> {
-        match postcard::take_from_bytes(&entry.details) {
-            _ if entry.details.is_empty() => Ok(Default::default()),
+        let encoded = split_attachment(&entry.details).1;
+        match postcard::take_from_bytes(encoded) {
+            _ if encoded.is_empty() => Ok(Default::default()),
             Ok((details, [])) => Ok((details, Metadata::new())),
-            _ => Ok(decode_row("log entry", &entry.details)?),
+            _ => Ok(decode_row("log entry", encoded)?),
         }
+    }
+}
+
+/// Returns the attachment of `details`, and what follows it.
+fn split_attachment(details: &[u8]) -> (Option<&[u8]>, &[u8]) {
+    match details.strip_prefix(&[ATTACHMENT_MARKER]).map(postcard::take_from_bytes) {
+        Some(Ok((attachment, remainder))) => (Some(attachment), remainder),
+        _ => (None, details),
     }
 }
 

@@ -147,6 +147,12 @@ pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
 }
 
+/// The key of the ID and the base version of the first job of a write ID. The row exists until a job
+/// with that write ID succeeds or is refused. Like the write ID, it does not expire.
+pub(crate) fn encode_first_job_key(write_id_hash: [u8; 16]) -> Bytes {
+    [&b"first-job/"[..], &write_id_hash].concat().into()
+}
+
 /// Returns whether a client starts a write again by itself after its job has ended in `state`.
 fn is_restartable(state: &JobState) -> bool {
     use ErrorCode::{Throttled, Unavailable};
@@ -199,6 +205,11 @@ async fn open_job(
     if let Some(write_id) = &request.write_id {
         let key = encode_write_id_key(&id.encode_key());
         transaction.put(SETTING_TREE, key, write_id.clone().into());
+        let key = encode_first_job_key(compute_digest(write_id));
+        if !transaction.contains(SETTING_TREE, &key).await? {
+            let first_job = encode_row(&(id, transaction.snapshot().version()));
+            transaction.put(SETTING_TREE, key, first_job);
+        }
     }
     transaction.edits.push(Edit::OpenJob(job));
     Ok(None)
@@ -224,8 +235,13 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         transaction.edits.iter().any(|edit| matches!(edit, Edit::CloseJob(other) if *other == id));
     if let Some(job) = transaction.snapshot().get_control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
-        if job.write_id_hash.is_some() && !is_restartable(&status.state) {
+        let write_id_hash = job.write_id_hash;
+        if write_id_hash.is_some() && !is_restartable(&status.state) {
             transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key()));
+        }
+        let is_fault = matches!(&status.state, JobState::Failed(error) if error.code.is_fault());
+        if let Some(hash) = write_id_hash.filter(|_| !is_fault) {
+            transaction.delete(SETTING_TREE, encode_first_job_key(hash));
         }
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));

@@ -3,71 +3,31 @@
 //! | Concurrent change | Outcome |
 //! |---|---|
 //! | A row is written again with equal values, as by a restore | None |
-//! | Another import writes the file, or a commit deletes it | The file is kept, and reported |
+//! | Another import has the file, even unchanged, or prunes it, or a commit deletes it | The file is kept, and reported |
 //! | Only columns of `File` change that the import does not write | They keep their new values |
 //! | Any other | A conflict |
 //!
 //! A small index, and a file that a guard names, are never kept: the import is planned again.
 //! Neither is a file that has got an older generation, whose guard would fail after the import.
-//! Every plan keeps the other files that have changed since the job was opened.
+//! Every plan keeps the other files that have changed since the first job of its write ID was opened.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use zograph_commit::format::{WRITE_ID_TREE, WriteRecord, decode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_formats::scip::ScipTable;
-use zograph_graph::{Direction, TableSchema, create_row_error, is_lower_value, run_concurrently};
+use zograph_graph::{
+    Direction, Schema, TableSchema, create_row_error, is_lower_value, run_concurrently,
+};
 use zograph_store::boxed_future;
-use zograph_table::Entry;
+use zograph_table::{Entry, KeyRange, ScanOptions};
 
+use super::import_log::{ConcurrentCommits, Writer};
 use super::kept_files::FILE_GROUP_LENGTH;
-use super::plan::{TableMode, TablePlan};
-use super::publish::{ImportKind, LoadResult};
+use super::plan::{TableMode, TablePlan, create_definition_conflict};
 use super::reconcile::{Reconciler, request_catch_up};
-use super::scip::is_deletion_marker;
+use super::scip::{is_deletion_marker, is_prunable};
 use super::view::TreeView;
-use crate::CommitKind;
-use crate::counts::split_result;
-use crate::history::describe_commit;
-
-/// The kind of commit that last wrote a row.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Writer {
-    Import(ImportKind),
-    /// Mutations or a statement.
-    Commit,
-    TableLoad,
-    /// A restore, a revert or a merge, whose result depends on the rows that precede it.
-    BranchOperation,
-    /// The row was removed without a tombstone.
-    Unknown,
-}
-
-/// Also returns the columns that the `less_than` guards of an import name.
-async fn read_writer(snapshot: &Snapshot, version: u64) -> Result<(Writer, BTreeSet<String>)> {
-    let entry = snapshot.read_log(Some(version + 1), 1).await?.pop();
-    let Some(entry) = entry.filter(|entry| entry.version == version) else {
-        return Ok((Writer::Unknown, BTreeSet::new()));
-    };
-    let commit = describe_commit("", entry)?;
-    match commit.kind {
-        CommitKind::Commit => return Ok((Writer::Commit, BTreeSet::new())),
-        CommitKind::Load => {}
-        _ => return Ok((Writer::BranchOperation, BTreeSet::new())),
-    }
-    let record = snapshot.get(WRITE_ID_TREE, commit.write_id.as_bytes()).await?;
-    let record = record.and_then(|cell| cell.value).map(|row| decode_row("write record", &row));
-    let Some(WriteRecord::Committed { result, .. }) = record.transpose()? else {
-        return Ok((Writer::Unknown, BTreeSet::new()));
-    };
-    Ok(match serde_json::from_slice(&split_result(&result).1) {
-        Ok(LoadResult { scip_import: Some(kind), generation_columns, .. }) => {
-            (Writer::Import(kind), generation_columns)
-        }
-        _ => (Writer::TableLoad, BTreeSet::new()),
-    })
-}
 
 /// The files of an import that the commits since the checked version have changed, by their keys.
 #[derive(Default)]
@@ -80,24 +40,7 @@ pub(super) struct FileChanges {
     edited: BTreeSet<Bytes>,
     /// The changes precede the base of the plan, which overwrites the files that it must.
     precedes_plan: bool,
-    writers: BTreeMap<u64, Writer>,
-    /// The columns that the `less_than` guards of `writers` name.
-    generation_columns: BTreeSet<String>,
-}
-
-impl FileChanges {
-    /// Adds the writers of `versions` to `self.writers`.
-    async fn read_writers(&mut self, snapshot: &Snapshot, versions: BTreeSet<u64>) -> Result<()> {
-        let versions =
-            Vec::from_iter(versions.into_iter().filter(|it| !self.writers.contains_key(it)));
-        let reads = (0..versions.len()).map(|index| read_writer(snapshot, versions[index]));
-        let writers = run_concurrently(reads).await?;
-        for (version, (writer, generation_columns)) in versions.into_iter().zip(writers) {
-            self.writers.insert(version, writer);
-            self.generation_columns.extend(generation_columns);
-        }
-        Ok(())
-    }
+    commits: ConcurrentCommits,
 }
 
 /// Returns whether the rows `old` and `new` of `current` differ only in columns that the import,
@@ -117,6 +60,64 @@ fn is_annotation(
 }
 
 impl Reconciler<'_> {
+    /// Reads the log since the checked version, and records the files that other imports have had.
+    pub(super) async fn classify_imports(&mut self) -> Result<()> {
+        let Some(scope) = &self.plan.import else { return Ok(()) };
+        let files = self.plan.get_table(scope.record.files)?.schema.clone();
+        let commits =
+            ConcurrentCommits::read(self.snapshot, self.plan.checked_version, scope).await?;
+        let imports = commits.imported_files.iter();
+        let imports = Vec::from_iter(imports.filter(|(key, _)| !scope.kept_keys.contains(*key)));
+        if commits.has_branch_operation() {
+            // A restore can undo an import, and leave the values that the checked version has.
+            let tree = files.get_primary_tree();
+            let reads = (0..imports.len()).map(|index| self.snapshot.get(tree, imports[index].0));
+            for (&(key, &import_version), cell) in
+                imports.iter().zip(run_concurrently(reads).await?)
+            {
+                let version = cell.map_or(self.snapshot.get_purged_version(tree), |it| it.version);
+                if version > import_version
+                    && commits.get_writer(version) == Writer::BranchOperation
+                {
+                    return Err(self.create_file_conflict(key));
+                }
+            }
+        }
+        self.file_changes.kept.extend(imports.into_iter().map(|(key, _)| key.clone()));
+        for repository in &commits.pruned_repositories {
+            self.keep_pruned_files(&files, repository).await?;
+        }
+        self.file_changes.commits = commits;
+        Ok(())
+    }
+
+    /// Keeps the files absent that this import would create, and that another import would then
+    /// have pruned from `repository`.
+    async fn keep_pruned_files(&mut self, files: &TableSchema, repository: &str) -> Result<()> {
+        let tree = files.get_primary_tree();
+        let current_table = self.schema.get_table_by_id(files.id)?;
+        let loaded = self.plan.view_loaded_rows(self.snapshot, tree);
+        let mut scanner = loaded.scan(KeyRange::all(), ScanOptions::default());
+        while let Some(mut rows) = self.read_page(&mut scanner).await? {
+            let Some(scope) = &self.plan.import else { break };
+            rows.retain(|row| {
+                !scope.kept_keys.contains(&row.key) && !scope.must_overwrite(&row.key)
+            });
+            let keys = Vec::from_iter(rows.iter().map(|row| &*row.key));
+            let stored_rows =
+                TreeView::from_snapshot(self.snapshot, tree).get_entries(&keys).await?;
+            for (Entry { key, value, .. }, stored) in rows.into_iter().zip(stored_rows) {
+                let is_marker = |stored: Bytes| is_deletion_marker(current_table, &key, &stored);
+                if stored.flatten().map_or(Ok(true), is_marker)?
+                    && is_prunable(files, &key, &value.unwrap_or_default(), repository)?
+                {
+                    self.file_changes.kept.insert(key);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Records the files of the import that the concurrent `changes` of `table` belong to.
     #[boxed_future]
     pub(super) async fn classify_file_changes(
@@ -125,7 +126,7 @@ impl Reconciler<'_> {
         changes: Vec<Entry>,
     ) -> Result<()> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
-        let (schema, is_file) = (&*table.schema, table.schema.id == scope.files);
+        let (schema, is_file) = (&*table.schema, table.schema.id == scope.record.files);
         let mut rows = Vec::new();
         for change in changes {
             // Every table of the code graph has its file in its key.
@@ -139,19 +140,15 @@ impl Reconciler<'_> {
                 rows.push((file, change));
             }
         }
-        let versions = rows.iter().map(|(_, change)| change.version).collect();
-        self.file_changes.read_writers(self.snapshot, versions).await?;
-
         let mut compared_rows = Vec::new();
         for (file, change) in rows {
-            let writer = self.file_changes.writers[&change.version];
+            let writer = self.file_changes.commits.get_writer(change.version);
             let is_marker = |value| is_deletion_marker(schema, &file, value);
             let is_deletion = is_file
                 && writer == Writer::Commit
                 && change.value.as_deref().map_or(Ok(true), is_marker)?;
-            // A small import writes only the rows that differ, and a deletion only existing ones.
-            let is_kept = writer == Writer::Import(ImportKind::Commit)
-                || (is_deletion && change.value.is_none())
+            // A deletion writes only existing rows.
+            let is_kept = (is_deletion && change.value.is_none())
                 || scope.kept_keys.contains(&file)
                 || self.file_changes.kept.contains(&file);
             if is_kept {
@@ -160,9 +157,8 @@ impl Reconciler<'_> {
             // The removal of a file without a tombstone may be a restore.
             let is_branch_operation =
                 writer == Writer::BranchOperation || (writer == Writer::Unknown && is_file);
-            let replaces_file = is_deletion || writer == Writer::Import(ImportKind::Job);
             if !is_kept || is_branch_operation {
-                compared_rows.push((file, change, replaces_file, is_branch_operation));
+                compared_rows.push((file, change, writer, is_deletion, is_branch_operation));
             }
         }
         if compared_rows.is_empty() {
@@ -175,18 +171,18 @@ impl Reconciler<'_> {
         let old_values = checked.ok_or_else(request_catch_up)?.get_entries(&keys).await?;
         let current = self.schema.get_table_by_id(schema.id)?;
         for (row, old_value) in compared_rows.into_iter().zip(old_values) {
-            let (file, Entry { key, value, .. }, replaces_file, is_branch_operation) = row;
+            let (file, Entry { key, value, .. }, writer, is_deletion, is_branch_operation) = row;
             let files = match (&old_value.flatten(), &value) {
                 (None, None) => continue,
                 (Some(old), Some(new)) if current.are_values_equal(&key, old, new)? => continue,
                 (Some(old), Some(new))
                     if is_file
-                        && !replaces_file
+                        && writer != Writer::Import
                         && is_annotation(table, current, &key, [old, new])? =>
                 {
                     &mut self.file_changes.annotated
                 }
-                _ if replaces_file => &mut self.file_changes.kept,
+                _ if is_deletion || writer == Writer::Import => &mut self.file_changes.kept,
                 _ if is_branch_operation => return Err(self.create_file_conflict(&file)),
                 _ => &mut self.file_changes.edited,
             };
@@ -203,7 +199,7 @@ impl Reconciler<'_> {
         old_value: &[u8],
     ) -> Result<bool> {
         let Some(scope) = &self.plan.import else { return Ok(false) };
-        let is_owned_by_file = table.owner.is_some_and(|owner| owner.table == scope.files);
+        let is_owned_by_file = table.owner.is_some_and(|owner| owner.table == scope.record.files);
         let owner = table.extract_owner_key(key, old_value)?;
         let Some(file) = owner.filter(|it| is_owned_by_file && scope.kept_keys.contains(it)) else {
             return Ok(false);
@@ -216,14 +212,15 @@ impl Reconciler<'_> {
     #[boxed_future]
     pub(super) async fn apply_file_changes(&mut self) -> Result<()> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
-        let FileChanges { kept, annotated, edited, generation_columns, .. } =
+        let FileChanges { kept, annotated, edited, commits, .. } =
             std::mem::take(&mut self.file_changes);
         let guarded_key = kept.iter().find(|key| scope.must_overwrite(key));
         if let Some(key) = guarded_key.or(edited.difference(&kept).next()) {
             return Err(self.create_file_conflict(key));
         }
-        let files = self.plan.get_table(scope.files)?.clone();
-        if let Some(key) = self.list_older_files(&files, &kept, &generation_columns).await?.first()
+        let files = self.plan.get_table(scope.record.files)?.clone();
+        if let Some(key) =
+            self.list_older_files(&files, &kept, &commits.generation_columns).await?.first()
         {
             return Err(self.create_file_conflict(key).with_new_plan_request());
         }
@@ -231,24 +228,35 @@ impl Reconciler<'_> {
         self.keep_files(kept).await
     }
 
-    /// Makes a plan keep the files that commits have imported or deleted between `first_version`,
-    /// the base of the import's job, and its own base.
-    pub(super) async fn keep_earlier_files(mut self, first_version: u64) -> Result<()> {
+    /// Makes a plan keep the files that commits have imported or deleted between `first`, the
+    /// base of the import's first job, and its own base.
+    pub(super) async fn keep_earlier_files(mut self, first: &Snapshot) -> Result<()> {
         let Some(scope) = self.plan.import.as_ref().filter(|it| !it.is_small) else {
             return Ok(());
         };
-        let files = self.plan.get_table(scope.files)?.clone();
+        let files = self.plan.get_table(scope.record.files)?.clone();
         let tables = self.plan.tables.values().filter(|table| table.mode == TableMode::Imported);
         let mut tables = Vec::from_iter(tables.cloned());
         tables.sort_by_key(|table| table.schema.is_edge());
-        let base_version = std::mem::replace(&mut self.plan.checked_version, first_version);
+        let first_schema = Schema::read_snapshot(first).await?;
+        for TablePlan { schema, .. } in &tables {
+            // A restore removes later columns without a record, so earlier rows may not decode.
+            let is_known = |id| {
+                schema.find_column_by_id(id).is_some() || schema.dropped_column_ids.contains(&id)
+            };
+            let first_table = first_schema.find_table_by_id(schema.id);
+            if first_table.is_some_and(|it| it.columns.iter().any(|column| !is_known(column.id))) {
+                return Err(create_definition_conflict(schema));
+            }
+        }
+        let base_version = std::mem::replace(&mut self.plan.checked_version, first.version());
         self.file_changes.precedes_plan = true;
+        self.classify_imports().await?;
         for table in &tables {
             self.check_changed_rows(table).await?;
         }
         self.plan.checked_version = base_version;
-        let FileChanges { kept, edited, generation_columns, .. } =
-            std::mem::take(&mut self.file_changes);
+        let FileChanges { kept, edited, commits, .. } = std::mem::take(&mut self.file_changes);
         // The edges of a file that is missing throughout are orphans, which an import deletes first.
         let (edited_keys, tree) =
             (Vec::from_iter(&edited - &kept), files.schema.get_primary_tree());
@@ -260,7 +268,7 @@ impl Reconciler<'_> {
                 return Err(self.create_file_conflict(&edited_keys[index]));
             }
         }
-        let older_keys = self.list_older_files(&files, &kept, &generation_columns).await?;
+        let older_keys = self.list_older_files(&files, &kept, &commits.generation_columns).await?;
         self.keep_files(&kept - &older_keys).await?;
         self.upload_patch().await
     }
@@ -315,7 +323,7 @@ impl Reconciler<'_> {
         let reason =
             "or one of its edges was changed by another commit during the import; run it again";
         let Some((scope, Ok(files))) =
-            self.plan.import.as_ref().map(|scope| (scope, self.plan.get_table(scope.files)))
+            self.plan.import.as_ref().map(|scope| (scope, self.plan.get_table(scope.record.files)))
         else {
             return Error::new(ErrorCode::Conflict, format!("a file {reason}"));
         };

@@ -24,13 +24,11 @@ use super::write::{
     LoadIdentity, LoadWrite, decode_response, format_digest, repeat_while_in_progress,
 };
 use super::{LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse};
-use crate::history::describe_commit;
 use crate::write::{WriteJob, WriteOptions};
-use crate::{CommitKind, Database, WriteResponse};
+use crate::{Database, WriteResponse};
 
 /// A load is published once a round of catching up has read fewer changes than this.
 const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
-const LOG_PAGE_LENGTH: usize = 64;
 const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
 const MAX_PUBLISH_ATTEMPT_COUNT: usize = 10;
 /// The most plans of an import that must overwrite files which other commits keep changing.
@@ -127,30 +125,6 @@ async fn prepare_with_progress<T>(
     }
 }
 
-/// Returns the version of the branch at `position`, or that of its last branch operation up to
-/// `snapshot` if that is later.
-async fn find_start_version(snapshot: &Snapshot, position: u64) -> Result<u64> {
-    let mut version = snapshot.version();
-    loop {
-        let entries = snapshot.read_log(Some(version + 1), LOG_PAGE_LENGTH).await?;
-        if entries.is_empty() {
-            return Ok(version);
-        }
-        for entry in entries {
-            if entry.position <= position
-                || entry.version != version
-                || !matches!(
-                    describe_commit("", entry)?.kind,
-                    CommitKind::Commit | CommitKind::Load
-                )
-            {
-                return Ok(version);
-            }
-            version -= 1;
-        }
-    }
-}
-
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
@@ -204,7 +178,7 @@ impl LoadWrite {
     }
 
     /// Makes the `plan` of a large import keep the files that have changed since the first job with
-    /// its write ID was opened, or since `job` was if the earlier changes cannot be reconciled.
+    /// its write ID was opened.
     async fn keep_concurrent_files(
         &self,
         job: &Job,
@@ -217,21 +191,25 @@ impl LoadWrite {
             if checked.version() < context.base.version() {
                 let site = Site::Loader { checked: &checked, namer: &context.namer };
                 let reconciler = Reconciler::new(&mut plan, &context.base, &context.schema, site);
-                Box::pin(reconciler.keep_earlier_files(checked.version())).await?;
+                Box::pin(reconciler.keep_earlier_files(&checked)).await?;
             }
             Ok(plan)
         };
-        if let Some(position) = job.find_first_attempt_position(self.options.get_write_id()).await?
-            && let version = find_start_version(job.base(), position).await?
-            && version < job.base().version()
-        {
-            match job.branch().continue_read(Some(version), keep_files).await {
-                // Every later request with this write ID would fail with the same error.
-                Err(Error { code: ErrorCode::Conflict | ErrorCode::VersionExpired, .. }) => {}
-                result => return result,
-            }
+        let version = job.read_first_version().await?;
+        if version == job.base().version() {
+            return keep_files(job.base().clone()).await;
         }
-        keep_files(job.base().clone()).await
+        match job.branch().continue_read(Some(version), keep_files).await {
+            Err(Error { code: ErrorCode::VersionExpired, .. }) => {
+                let message = format!(
+                    "version {version}, at which the first job of this write_id started, has \
+                     expired, so the import could overwrite newer files; run it again if its index \
+                     is still current"
+                );
+                Err(Error::new(ErrorCode::Conflict, message))
+            }
+            result => result,
+        }
     }
 
     async fn build_load(
@@ -299,7 +277,8 @@ impl LoadWrite {
             }
             attempt_count += 1;
             plan.is_last_attempt = attempt_count == MAX_PUBLISH_ATTEMPT_COUNT;
-            let (options, payload) = self.encode_write(&LoadPayload::Plan(plan.clone()), digest)?;
+            let (options, payload) =
+                self.encode_write(&LoadPayload::Plan(Box::new(plan.clone())), digest)?;
             match job.publish_write(&options, payload).await.map_err(Error::from) {
                 Err(error)
                     if error.needs_new_plan() && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {}

@@ -11,11 +11,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_concurrently};
+use zograph_graph::{Direction, SortOrder, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
 use zograph_table::{Entry, FileNamer, KeyRange, Run, RunWriter, ScanOptions, Scanner, TreeId};
 
 use super::KeptFiles;
+use super::import_log::{ImportRecord, MAX_RECORDED_KEY_BYTES};
 use super::plan::{LoadPlan, TableMode, TablePlan};
 use super::reconcile::Reconciler;
 use super::scip::is_prunable;
@@ -32,13 +33,11 @@ const COPIED_ROWS_PER_CORRECTION: u64 = 16;
 /// The files that an import writes or deletes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ImportScope {
-    pub(super) files: TableId,
+    pub(super) record: ImportRecord,
     /// The hashes of their keys. A collision only adds a file that the index does not have.
     key_hashes: BTreeSet<u64>,
     /// Those that another commit has imported or deleted since the import began.
     pub(super) kept_keys: BTreeSet<Bytes>,
-    /// The repository whose other files the import deletes.
-    pruned_repository: Option<String>,
     /// The files that the guards of the import name.
     pub(super) guarded_keys: BTreeSet<Bytes>,
     /// Whether the index is as small as those that are ordinary commits.
@@ -49,16 +48,19 @@ pub(super) struct ImportScope {
 }
 
 impl ImportScope {
-    pub(super) fn new<'a>(
-        files: TableId,
-        keys: impl Iterator<Item = &'a Bytes>,
-        pruned_repository: Option<String>,
+    /// `file_keys` are the files of the index, and `pruned_keys` those that the import deletes.
+    pub(super) fn new(
+        mut record: ImportRecord,
+        file_keys: Vec<Bytes>,
+        pruned_keys: &[Bytes],
     ) -> Self {
+        let key_hashes = file_keys.iter().chain(pruned_keys).map(|key| xxh3_64(key)).collect();
+        let byte_count: usize = file_keys.iter().map(Bytes::len).sum();
+        record.file_keys = (byte_count <= MAX_RECORDED_KEY_BYTES).then_some(file_keys);
         Self {
-            files,
-            key_hashes: keys.map(|key| xxh3_64(key)).collect(),
+            record,
+            key_hashes,
             kept_keys: BTreeSet::new(),
-            pruned_repository,
             guarded_keys: BTreeSet::new(),
             is_small: false,
             corrected_row_count: 0,
@@ -76,10 +78,7 @@ impl ImportScope {
         key: &[u8],
         value: &[u8],
     ) -> Result<bool> {
-        match &self.pruned_repository {
-            Some(repository) => is_prunable(files, key, value, repository),
-            None => Ok(false),
-        }
+        Ok(self.record.prunes && is_prunable(files, key, value, &self.record.repository)?)
     }
 
     /// Returns whether the import must be ordered after every other change of the file `key`.
@@ -88,7 +87,7 @@ impl ImportScope {
     }
 
     pub(super) fn describe_kept_files(&self, schema: &zograph_graph::Schema) -> Result<KeptFiles> {
-        let files = schema.get_table_by_id(self.files)?;
+        let files = schema.get_table_by_id(self.record.files)?;
         let (mut kept_files, mut byte_count) = (Vec::new(), 0);
         for key in &self.kept_keys {
             byte_count += key.len();
@@ -191,7 +190,7 @@ impl Reconciler<'_> {
     #[boxed_future]
     pub(super) async fn keep_files(&mut self, keys: BTreeSet<Bytes>) -> Result<()> {
         let Some(scope) = &mut self.plan.import else { return Ok(()) };
-        let (keys, files) = (Vec::from_iter(keys), scope.files);
+        let (keys, files) = (Vec::from_iter(keys), scope.record.files);
         let is_new: Vec<_> = keys.iter().map(|key| scope.kept_keys.insert(key.clone())).collect();
         let has_files = |table: &&TablePlan| {
             table.schema.id == files || table.schema.owner.is_some_and(|owner| owner.table == files)

@@ -10,6 +10,7 @@
 //! | `partial` | Takes the columns that a row omits from the existing row |
 //! | `cascade` | Adds the deletion of the rows whose owners the load removes |
 //! | `reconcile`, `file_changes`, `kept_files` | Check them against later commits |
+//! | `import_log` | Tells a large import which files other imports have had |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
 //! | `write` | The identity, the guards and the submission of the write |
@@ -24,6 +25,7 @@ mod cascade;
 mod context;
 mod export;
 mod file_changes;
+mod import_log;
 mod ingest;
 mod inline;
 mod job;

@@ -178,12 +178,7 @@ impl LoadPlan {
     pub(super) async fn check_schema(&self, snapshot: &Snapshot, schema: &Schema) -> Result<()> {
         for table in self.tables.values() {
             if !self.is_table_valid(table, snapshot, schema).await? {
-                let name = &table.schema.name;
-                let message = format!(
-                    "the definition of table {name:?} changed during the load; run it again"
-                );
-                return Err(Error::new(ErrorCode::Conflict, message)
-                    .with_details(serde_json::json!({"table": name})));
+                return Err(create_definition_conflict(&table.schema));
             }
         }
         Ok(())
@@ -230,6 +225,12 @@ impl LoadPlan {
             }
         }
     }
+}
+
+pub(super) fn create_definition_conflict(table: &TableSchema) -> Error {
+    let name = &table.name;
+    let message = format!("the definition of table {name:?} changed during the load; run it again");
+    Error::new(ErrorCode::Conflict, message).with_details(serde_json::json!({"table": name}))
 }
 
 /// Returns the entry, if any, that a row of the primary tree has in each index of `table`.

@@ -1,13 +1,12 @@
 //! The last step of a load, which runs in the committer.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_graph::{Graph, MutationBatch, Schema};
 use zograph_store::boxed_future;
 
+use super::import_log::ImportRecord;
 use super::plan::LoadPlan;
 use super::reconcile::{Reconciler, Site};
 use super::scip::FileCommit;
@@ -22,16 +21,8 @@ use crate::payload::decode_payload;
 pub(super) enum LoadPayload {
     /// Only the replay of a committed write ID succeeds.
     Replay,
-    Plan(LoadPlan),
+    Plan(Box<LoadPlan>),
     Files(FileCommit),
-}
-
-/// How a SCIP index was imported.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(super) enum ImportKind {
-    Commit,
-    Job,
 }
 
 /// The result that the write-ID index keeps for replays, and the job for its status. It is JSON.
@@ -44,12 +35,6 @@ pub(super) struct LoadResult {
     /// be computed from the part IDs, and the parts are deleted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) upload_digest: Option<String>,
-    /// Tells a concurrent import that this commit has imported the files whose rows it changed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(super) scip_import: Option<ImportKind>,
-    /// The columns that the `less_than` guards of that import name.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub(super) generation_columns: BTreeSet<String>,
 }
 
 /// Evaluates a payload of this module, given without its first byte.
@@ -60,28 +45,29 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     let bounds = preconditions.iter().flat_map(|it| &it.less_than).flat_map(|bounds| &bounds.0);
     let generation_columns = bounds.map(|(name, _)| name.to_string()).collect();
     let mut graph = Graph::open(transaction).await?;
-    let (mut result, identical_count) = match payload {
+    let (mut result, import, identical_count) = match payload {
         LoadPayload::Replay => {
             return Err(Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"));
         }
         LoadPayload::Plan(plan) => {
             graph.check_guards(expected_version, preconditions).await?;
-            publish_runs(plan, transaction).await?
+            publish_runs(*plan, transaction).await?
         }
         LoadPayload::Files(files) => {
             files.check_tables(&graph)?;
             graph.check_guards(expected_version, preconditions).await?;
-            let result = files.apply_files(&mut graph).await?;
+            let (result, record) = files.apply_files(&mut graph).await?;
             graph.finish().await?;
-            (result, 0)
+            (result, Some(record), 0)
         }
     };
-    if result.scip_import.is_some() {
-        result.generation_columns = generation_columns;
-    }
     result.tables.sort_by(|left, right| left.table.cmp(&right.table));
     let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
-    CommitDetails::new(CommitKind::Load, names).attach(transaction);
+    let details = CommitDetails::new(CommitKind::Load, names);
+    match import {
+        Some(record) => ImportRecord { generation_columns, ..record }.attach(&details, transaction),
+        None => details.attach(transaction),
+    }
     let result = serde_json::json!(result).to_string().into();
     attach_counts_excluding(result, transaction, identical_count).await
 }
@@ -90,7 +76,10 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
 async fn publish_runs(
     mut plan: LoadPlan,
     transaction: &mut Transaction,
-) -> Result<(LoadResult, u64)> {
+) -> Result<(LoadResult, Option<ImportRecord>, u64)> {
+    if let Some(scope) = &plan.import {
+        scope.record.watch_imports(transaction).await?;
+    }
     let stored_schema = Schema::read(transaction).await?;
     let schema = plan.record_removed_columns(&stored_schema);
     let site = Site::Committer(transaction);
@@ -117,10 +106,18 @@ async fn publish_runs(
             }
         }
     }
-    let scip_import = plan.import.as_ref().map(|_| ImportKind::Job);
-    let kept = plan.import.map(|scope| scope.describe_kept_files(&schema)).transpose()?;
-    let (kept, upload_digest) = (kept.unwrap_or_default(), plan.upload_digest);
-    let generation_columns = BTreeSet::new();
-    let result = LoadResult { tables, kept, upload_digest, scip_import, generation_columns };
-    Ok((result, plan.identical_row_count))
+    let (mut kept, mut import) = (KeptFiles::default(), None);
+    if let Some(scope) = plan.import {
+        kept = scope.describe_kept_files(&schema)?;
+        let record = import.insert(scope.record);
+        // The log never expires, and only a job that has started can need the list.
+        match &mut record.file_keys {
+            Some(keys) if transaction.has_other_write_jobs().await? => {
+                keys.retain(|key| !scope.kept_keys.contains(key));
+            }
+            keys => *keys = None,
+        }
+    }
+    let result = LoadResult { tables, kept, upload_digest: plan.upload_digest };
+    Ok((result, import, plan.identical_row_count))
 }

@@ -102,6 +102,7 @@ impl<'a> Reconciler<'a> {
             Some(_) => table.schema.is_edge(),
             None => table.schema.owner.is_none(),
         });
+        self.classify_imports().await?;
         for table in tables {
             if self.depends_on_rows(&table) {
                 self.check_changed_rows(&table).await?;
@@ -197,7 +198,7 @@ impl<'a> Reconciler<'a> {
         has_changes.then(|| self.snapshot.scan(tree, KeyRange::all(), options))
     }
 
-    async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
+    pub(super) async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
         let page = scanner.next_batch(PAGE_LENGTH).await?;
         self.count_changes(page.len()).await?;
         Ok((!page.is_empty()).then_some(page))

@@ -15,7 +15,8 @@ use zograph_table::MemoryClass;
 use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
 use super::tables::find_preparation;
 use super::{ScipImport, encode_changed_file, is_prunable};
-use crate::load::publish::{ImportKind, LoadPayload, LoadResult};
+use crate::load::import_log::ImportRecord;
+use crate::load::publish::{LoadPayload, LoadResult};
 use crate::load::write::LoadWrite;
 use crate::load::{LoadResponse, TableSummary};
 
@@ -30,8 +31,9 @@ const MAX_EXAMINED_FILE_COUNT: usize = 1_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::load) struct FileCommit {
     table_prefix: String,
-    /// The repository whose other files are deleted.
-    pruned_repository: Option<String>,
+    repository: String,
+    /// Whether the other files of `repository` are deleted.
+    prunes: bool,
     files: Vec<PackedFile>,
 }
 
@@ -78,7 +80,8 @@ impl LoadWrite {
         };
         let payload = LoadPayload::Files(FileCommit {
             table_prefix: options.table_prefix.clone(),
-            pruned_repository: options.prune.then(|| index.repository.clone()),
+            repository: index.repository.clone(),
+            prunes: options.prune,
             files,
         });
         let digest = self.compute_digest(&[index.digest]);
@@ -117,7 +120,10 @@ impl FileCommit {
         Err(Error::new(ErrorCode::Conflict, message).with_new_plan_request())
     }
 
-    pub(in crate::load) async fn apply_files(self, graph: &mut Graph<'_>) -> Result<LoadResult> {
+    pub(in crate::load) async fn apply_files(
+        self,
+        graph: &mut Graph<'_>,
+    ) -> Result<(LoadResult, ImportRecord)> {
         let mut tables = BTreeMap::new();
         for table in ScipTable::ALL {
             let name = table.format_name(&self.table_prefix);
@@ -149,8 +155,8 @@ impl FileCommit {
             }
         }
         writer.add_missing_symbols(symbols.into_iter().collect()).await?;
-        if let Some(repository) = &self.pruned_repository {
-            writer.prune_files(repository, &keys.into_iter().collect()).await?;
+        if self.prunes {
+            writer.prune_files(&self.repository, &keys.iter().cloned().collect()).await?;
         }
         let changed_tables = writer.counts.into_iter().filter(|(_, counts)| *counts != [0, 0]);
         let tables = changed_tables.map(|(table, [row_count, deleted_row_count])| TableSummary {
@@ -159,13 +165,10 @@ impl FileCommit {
             deleted_row_count,
             created_node_count: 0,
         });
-        Ok(LoadResult {
-            tables: tables.collect(),
-            kept: Default::default(),
-            upload_digest: None,
-            scip_import: Some(ImportKind::Commit),
-            generation_columns: BTreeSet::new(),
-        })
+        let result =
+            LoadResult { tables: tables.collect(), kept: Default::default(), upload_digest: None };
+        let record = ImportRecord::new(files.id, self.repository, self.prunes);
+        Ok((result, ImportRecord { file_keys: Some(keys), ..record }))
     }
 }
 

@@ -20,6 +20,7 @@ use super::{ScipImport, encode_changed_file, is_prunable};
 use crate::load::build::build_plan;
 use crate::load::cascade::Cascade;
 use crate::load::context::{LoadContext, encode_origin};
+use crate::load::import_log::ImportRecord;
 use crate::load::ingest::{RowSorter, TableInput};
 use crate::load::kept_files::ImportScope;
 use crate::load::plan::{LoadPlan, TableMode};
@@ -104,9 +105,8 @@ pub(in crate::load) async fn build_import_plan(
     cascade.extend_plan(&mut plan).await?;
     let covered_keys = (0..index.documents.len()).map(|position| job.encode_file_key(position));
     let covered_keys = covered_keys.collect::<Result<Vec<_>>>()?;
-    let pruned_repository = options.prune.then(|| index.repository.clone());
-    let mut scope =
-        ImportScope::new(files.id, covered_keys.iter().chain(&removed_keys), pruned_repository);
+    let record = ImportRecord::new(files.id, index.repository.clone(), options.prune);
+    let mut scope = ImportScope::new(record, covered_keys, &removed_keys);
     scope.guarded_keys = job.list_guarded_files(preconditions)?;
     scope.is_small = import.is_small(removed_keys.len());
     plan.import = Some(scope);

@@ -40,6 +40,8 @@ enum Step {
     Revert,
     /// Runs the step on a fork that also gets so many rows that the merge adopts its files.
     AdoptingMerge(Box<Step>),
+    /// Merges a fork that has changed one row of another table.
+    SmallMerge,
 }
 
 fn create_load_step(create: impl Fn() -> LoadRequest + 'static) -> Step {
@@ -66,6 +68,11 @@ async fn run_step(harness: &Harness, branch: &str, step: &Step) {
         Step::Revert => {
             let request = json!({"branch": branch, "version": version});
             database.revert_commit(parse(request)).await.unwrap();
+        }
+        Step::SmallMerge => {
+            harness.fork("small", branch).await;
+            harness.commit("small", json!([upsert("Padding", json!({"id": -1}))])).await;
+            harness.merge("small", branch, "fail").await.unwrap();
         }
         Step::AdoptingMerge(step) => {
             harness.fork("side", branch).await;
@@ -690,7 +697,6 @@ async fn a_large_import_sees_the_commits_between_its_start_and_its_first_plan() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "annotations: Err(Error { code: Conflict")]
 async fn a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_annotated() {
     let create_steps = |statement| {
         vec![
@@ -702,14 +708,18 @@ async fn a_large_import_keeps_a_file_that_was_imported_with_equal_edges_and_anno
     let annotation = "MATCH (f:File {path: 'repo/a.py'}) SET f.team = 'first'";
     let edit = "MATCH (f:File {path: 'repo/a.py'}) SET f.generation = 7";
     assert_import_outcomes(vec![
-        ("an edit", create_steps(edit), CONFLICT),
+        ("an edit", create_steps(edit), Keeps("repo/a.py")),
         ("annotations", create_steps(annotation), Keeps("repo/a.py")),
     ])
     .await;
 }
 
 /// Runs `steps` beside a large import, abandons its job, and sends it again as `write_id`.
-async fn resend_import_after(harness: &Harness, steps: &[Step], write_id: &str) -> LoadResponse {
+async fn resend_import_after(
+    harness: &Harness,
+    steps: &[Step],
+    write_id: &str,
+) -> Result<LoadResponse> {
     let create_load = |write_id: &str| LoadRequest {
         branch: BRANCH.into(),
         write_id: Some(write_id.into()),
@@ -719,7 +729,7 @@ async fn resend_import_after(harness: &Harness, steps: &[Step], write_id: &str) 
     run_steps(harness, steps).await;
     drop(first_attempt);
     harness.database.node().get_branch(BRANCH).unwrap().checkpoint().await.unwrap();
-    harness.database.load(create_load(write_id)).await.unwrap()
+    harness.database.load(create_load(write_id)).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -731,28 +741,111 @@ async fn a_resent_import_keeps_the_files_that_changed_during_its_first_job() {
     let deletion = Step::Statement("MATCH (f:File {path: 'repo/a.py'}) DELETE f");
     for steps in [[create_import_step("a.py", 6, options)], [deletion]] {
         let (harness, serial) = (create_harness(&setup).await, create_harness(&setup).await);
-        let response = resend_import_after(&harness, &steps, "import").await;
+        let response = resend_import_after(&harness, &steps, "import").await.unwrap();
         assert_eq!(response.kept.kept_files, ["repo/a.py"]);
         run_steps(&serial, &[create_load_step(create_large_import)]).await;
         run_steps(&serial, &steps).await;
         assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await);
 
-        let response = resend_import_after(&create_harness(&setup).await, &steps, "other").await;
+        let response =
+            resend_import_after(&create_harness(&setup).await, &steps, "other").await.unwrap();
         assert!(response.kept.kept_files.is_empty());
     }
 }
 
-/// A known issue: see `journal/bug-resent-import-overwrites-files.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the newer file was overwritten")]
-async fn a_resent_import_keeps_a_file_beside_a_conflicting_edit() {
+async fn a_resent_import_fails_once_after_a_conflicting_edit() {
     let steps = [
         create_import_step("a.py", 6, json!({"file_values": {"generation": 6}})),
         Step::Statement("MATCH (f:File {path: 'repo/b.py'}) SET f.generation = 2"),
     ];
     let harness = create_harness(&list_code_setup()).await;
-    let response = resend_import_after(&harness, &steps, "import").await;
-    assert_eq!(response.kept.kept_files, ["repo/a.py"], "the newer file was overwritten");
+    assert_error(
+        resend_import_after(&harness, &steps, "import").await,
+        ErrorCode::Conflict,
+        "b.py",
+    );
+    // The client has seen the conflict, so this request is a new import.
+    let write_id = Some("import".into());
+    let request = LoadRequest { branch: BRANCH.into(), write_id, ..create_large_import() };
+    assert!(harness.database.load(request).await.unwrap().kept.kept_files.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_import_examines_the_commits_before_a_branch_operation() {
+    let annotate = Step::Statement("MATCH (s:Symbol) SET s.team = 'new'");
+    let add_padding = || Step::Statement("CREATE (:Padding {id: -2})");
+    for (later_steps, expected) in [
+        (vec![Step::SmallMerge], Ok("repo/a.py")),
+        (vec![add_padding(), Step::Revert], Ok("repo/a.py")),
+        (vec![Step::Revert], Err(ErrorCode::Conflict)),
+        (vec![Step::Restore(1)], Err(ErrorCode::Conflict)),
+        (vec![Step::AdoptingMerge(annotate.into())], Err(ErrorCode::Conflict)),
+    ] {
+        let mut steps = vec![create_import_step("a.py", 6, json!({}))];
+        steps.extend(later_steps);
+        let harness = create_harness(&list_code_setup()).await;
+        let result = resend_import_after(&harness, &steps, "import").await;
+        let kept_files = result.map(|it| it.kept.kept_files.join(" ")).map_err(|it| it.code);
+        assert_eq!(kept_files, expected.map(str::to_owned));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_import_fails_if_the_base_of_its_first_job_has_expired() {
+    let harness = create_harness(&list_code_setup()).await;
+    let create_load = || {
+        let write_id = Some("import".into());
+        LoadRequest { branch: BRANCH.into(), write_id, ..create_large_import() }
+    };
+    drop(start_load(&harness.database, create_load()).await);
+    run_steps(&harness, &[create_import_step("a.py", 6, json!({}))]).await;
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    let branch = harness.database.node().get_branch(BRANCH).unwrap();
+    assert!(branch.list_running_jobs().await.unwrap().is_empty());
+    // A collection keeps the statuses of the last 100 jobs.
+    for _ in 0..100 {
+        let job = branch.open_maintenance_job(zograph_commit::JobRequest::new("verify")).await;
+        job.unwrap().succeed(<_>::default()).await.unwrap();
+    }
+    let retention = parse(json!({"branch": BRANCH, "retention_s": 0}));
+    harness.database.set_retention(retention).await.unwrap();
+    branch.checkpoint().await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    harness.database.collect_garbage(parse(json!({"branch": BRANCH}))).await.unwrap();
+    assert_error(harness.database.load(create_load()).await, ErrorCode::Conflict, "has expired");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_keeps_the_files_that_another_import_leaves_unchanged() {
+    let create_load = || create_generation(&["a.py", "b.py", "new.py"], 5, json!({}), true);
+    let steps =
+        [create_import_step("a.py", 6, json!({})), create_import_step("b.py", 1, json!({}))];
+    let expected = Keeps("repo/a.py repo/b.py");
+    assert_outcome("small imports", &list_code_setup(), create_load, &steps, expected).await;
+    for (options, is_job) in
+        [(json!({}), true), (json!({"prune": true}), true), (json!({"prune": true}), false)]
+    {
+        let name = format!("{options}, job: {is_job}");
+        let create_other = move || create_generation(&["b.py"], 1, options.clone(), is_job);
+        let steps = [create_load_step(create_load), create_load_step(create_other)];
+        let setup = list_code_setup();
+        let (harness, serial) = (create_harness(&setup).await, create_harness(&setup).await);
+        run_load_beside(&harness, create_load(), &steps[1..]).await.unwrap();
+        run_steps(&serial, &steps).await;
+        assert_eq!(harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_replaces_an_earlier_deletion_marker_that_is_annotated() {
+    let row = json!({"path": "repo/a.py", "repository": "repo", "content_hash": "deleted"});
+    let deletion = json!({"op": "delete", "table": "File", "key": {"path": "repo/a.py"}});
+    let mut setup = list_code_setup();
+    setup.push(Step::Mutations(json!([deletion, upsert("File", row)])));
+    let create_load = || create_generation(&["a.py"], 5, json!({}), true);
+    let steps = [Step::Statement("MATCH (f:File) SET f.team = 'new'")];
+    assert_outcome("an annotation", &setup, create_load, &steps, LoadLast).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,162 @@
+//! What the log records of a SCIP import, and what a concurrent large import reads from it.
+//!
+//! An import writes only the rows that differ, and a later commit can write the same rows again. So
+//! the rows do not show which files were imported, and the log entry of each import lists them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::TableId;
+
+use super::kept_files::ImportScope;
+use crate::CommitKind;
+use crate::history::CommitDetails;
+
+/// The most bytes of file keys that one log entry lists.
+pub(super) const MAX_RECORDED_KEY_BYTES: usize = 4 << 20;
+const LOG_PAGE_LENGTH: usize = 4_096;
+const MAX_LOG_PAGE_BYTES: usize = 4 << 20;
+
+/// The attachment of an import's log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ImportRecord {
+    pub(super) files: TableId,
+    pub(super) repository: String,
+    pub(super) prunes: bool,
+    /// The keys of the files of the index, unless they are too many or no job can need them.
+    pub(super) file_keys: Option<Vec<Bytes>>,
+    /// The columns that the `less_than` guards of the import name.
+    pub(super) generation_columns: BTreeSet<String>,
+}
+
+impl ImportRecord {
+    pub(super) fn new(files: TableId, repository: String, prunes: bool) -> Self {
+        Self { files, repository, prunes, file_keys: None, generation_columns: BTreeSet::new() }
+    }
+
+    /// Two repositories can have a path in common only if their names have the same root.
+    fn get_root_name(&self) -> &str {
+        self.repository.split('/').next().unwrap_or_default()
+    }
+
+    fn encode_root_key(&self) -> Bytes {
+        format!("import/{}", self.get_root_name()).into()
+    }
+
+    /// Makes `transaction` depend on the imports that can share files with this one, even if they
+    /// change no row.
+    pub(super) async fn watch_imports(&self, transaction: &Transaction) -> Result<()> {
+        transaction.get(SETTING_TREE, &self.encode_root_key()).await.map(drop)
+    }
+
+    /// Stores the record with `details` in the log entry of `transaction`.
+    pub(super) fn attach(&self, details: &CommitDetails, transaction: &mut Transaction) {
+        transaction.put(SETTING_TREE, self.encode_root_key(), Bytes::new());
+        details.attach_with(&encode_row(self), transaction);
+    }
+}
+
+/// The kind of commit that last wrote a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Writer {
+    Import,
+    /// Mutations or a statement.
+    Commit,
+    TableLoad,
+    /// A restore, a revert or a merge, whose result depends on the rows that precede it.
+    BranchOperation,
+    /// The row was removed without a tombstone.
+    Unknown,
+}
+
+/// The commits after the version that an import was last checked on.
+#[derive(Default)]
+pub(super) struct ConcurrentCommits {
+    /// By version, except for [`Writer::Commit`].
+    writers: BTreeMap<u64, Writer>,
+    /// The files of the import that other imports have too, with the version of the last of those.
+    pub(super) imported_files: BTreeMap<Bytes, u64>,
+    /// The repositories that other imports have pruned.
+    pub(super) pruned_repositories: BTreeSet<String>,
+    /// The columns that the `less_than` guards of other imports name.
+    pub(super) generation_columns: BTreeSet<String>,
+}
+
+impl ConcurrentCommits {
+    /// Reads the log entries of `snapshot` after `checked_version`.
+    pub(super) async fn read(
+        snapshot: &Snapshot,
+        checked_version: u64,
+        scope: &ImportScope,
+    ) -> Result<Self> {
+        let (mut commits, mut before_version) = (Self::default(), snapshot.version() + 1);
+        while before_version > checked_version + 1 {
+            let limit = LOG_PAGE_LENGTH.min((before_version - checked_version - 1) as usize);
+            let entries =
+                snapshot.read_log_within(Some(before_version), limit, MAX_LOG_PAGE_BYTES).await?;
+            before_version = entries.last().map_or(0, |entry| entry.version);
+            for entry in entries.iter().filter(|entry| entry.version > checked_version) {
+                let writer = match CommitDetails::decode_attachment(entry)? {
+                    (CommitKind::Commit, _) => continue,
+                    (CommitKind::Load, None) => Writer::TableLoad,
+                    (CommitKind::Load, Some(record)) => {
+                        commits.add_import(
+                            entry.version,
+                            decode_row("log entry", record)?,
+                            scope,
+                        )?;
+                        Writer::Import
+                    }
+                    _ => Writer::BranchOperation,
+                };
+                commits.writers.insert(entry.version, writer);
+            }
+        }
+        Ok(commits)
+    }
+
+    /// Imports must be added newest first.
+    fn add_import(&mut self, version: u64, other: ImportRecord, scope: &ImportScope) -> Result<()> {
+        let own = &scope.record;
+        if scope.is_small
+            || other.files != own.files
+            || other.get_root_name() != own.get_root_name()
+        {
+            return Ok(());
+        }
+        let Some(keys) = other.file_keys else {
+            let message = format!(
+                "version {version} imported repository {:?} during this import, and the log does not \
+                 list its files; run the import again",
+                other.repository
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        };
+        for key in keys {
+            // The other import may have created a file that this one would prune.
+            let is_pruned = own.prunes && own.repository == other.repository;
+            if (is_pruned || scope.contains_file(&key)) && !scope.must_overwrite(&key) {
+                self.imported_files.entry(key).or_insert(version);
+            }
+        }
+        self.generation_columns.extend(other.generation_columns);
+        self.pruned_repositories.extend(other.prunes.then_some(other.repository));
+        Ok(())
+    }
+
+    /// `version` is 0 for a row that was removed without a tombstone.
+    pub(super) fn get_writer(&self, version: u64) -> Writer {
+        match self.writers.get(&version) {
+            Some(&writer) => writer,
+            None if version == 0 => Writer::Unknown,
+            None => Writer::Commit,
+        }
+    }
+
+    pub(super) fn has_branch_operation(&self) -> bool {
+        self.writers.values().any(|&writer| writer == Writer::BranchOperation)
+    }
+}

@@ -60,15 +60,33 @@ fn convert_to_integer(value: &Value) -> Result<Value> {
         Value::Float(float) => {
             i64::try_from(*float as i128).map(Value::Integer).map_err(|_| create_overflow_error())
         }
-        Value::String(text) => match (text.trim().parse(), convert_to_float(value)?) {
-            (Ok(integer), _) => Ok(Value::Integer(integer)),
-            (_, Value::Float(number)) if number.is_finite() => {
-                convert_to_integer(&Value::Float(number))
-            }
-            _ => Ok(Value::Null),
-        },
+        Value::String(text) => truncate_decimal(text.trim()),
         other => reject_conversion(other, "an integer"),
     }
+}
+
+/// Returns the integer part of the decimal number `text`, which a float would round, or null if
+/// `text` is no such number.
+fn truncate_decimal(text: &str) -> Result<Value> {
+    if let Ok(integer) = text.parse() {
+        return Ok(Value::Integer(integer));
+    }
+    if text.parse::<f64>().is_err() || !text.bytes().any(|byte| byte.is_ascii_digit()) {
+        return Ok(Value::Null);
+    }
+    let sign = if text.starts_with('-') { -1 } else { 1 };
+    let unsigned = text.trim_start_matches(['+', '-']);
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    // After 19 appended zeros, the value has overflowed or is 0.
+    let max_digit_count = mantissa.len() + 19;
+    let digit_count = whole.len() as f64 + exponent.parse::<f64>().unwrap_or_default();
+    let digits = whole.bytes().chain(fraction.bytes()).chain(std::iter::repeat(b'0'));
+    let append_digit = |integer: i64, digit: u8| {
+        integer.checked_mul(10)?.checked_add(sign * i64::from(digit - b'0'))
+    };
+    let integer = digits.take(max_digit_count.min(digit_count as usize)).try_fold(0, append_digit);
+    integer.map(Value::Integer).ok_or_else(create_overflow_error)
 }
 
 fn convert_to_float(value: &Value) -> Result<Value> {

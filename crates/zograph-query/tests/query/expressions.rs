@@ -173,3 +173,28 @@ async fn a_regular_expression_can_end_in_a_comment() {
     let query = "RETURN 'ab' =~ '(?x)a b #c', 'abc' =~ '(?x)a b #c', 'a #' =~ 'a #'";
     assert_eq!(Session::create("").await.get_rows(query).await, json!([[true, false, true]]));
 }
+
+#[tokio::test]
+async fn decimal_text_converts_to_an_integer_exactly() {
+    let mut session = Session::create("").await;
+    for (text, expected) in [
+        ("1234567890123456789.00", json!(1_234_567_890_123_456_789_i64)),
+        ("0.99999999999999999", json!(0)),
+        ("-9223372036854775808.9", json!(i64::MIN)),
+        ("9.223372036854775807E18", json!(i64::MAX)),
+        ("90071992547409930e-1", json!(9_007_199_254_740_993_i64)),
+        (" +.5e3 ", json!(500)),
+        ("0e99999999999999999999", json!(0)),
+        ("1e-99999999999999999999", json!(0)),
+        ("Infinity", json!(null)),
+        ("1e", json!(null)),
+        ("", json!(null)),
+    ] {
+        let rows = session.get_rows(&format!("RETURN toInteger('{text}')")).await;
+        assert_eq!(rows, json!([[expected]]), "{text}");
+    }
+    for text in ["-9223372036854775809", "9223372036854775808.0", "1e99999999999999999999"] {
+        let error = session.get_error(&format!("RETURN toInteger('{text}')")).await;
+        assert!(error.message.contains("outside the range"), "{text}: {error}");
+    }
+}

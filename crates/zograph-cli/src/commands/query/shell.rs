@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
@@ -11,7 +11,7 @@ use rustyline::highlight::Highlighter;
 use rustyline::hint::Hinter;
 use rustyline::history::FileHistory;
 use rustyline::validate::Validator;
-use rustyline::{CompletionType, Config, Editor, Helper};
+use rustyline::{Cmd, CompletionType, Config, Editor, Helper, KeyEvent, Modifiers};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use zograph::query::{QueryRequest, split_statements};
 use zograph_store::boxed_future;
@@ -21,6 +21,8 @@ use crate::client::Client;
 use crate::output::{Output, escape_controls, print_line};
 
 const HISTORY_LENGTH: usize = 1_000;
+/// Stands for a typed C1 control character, whose code point the editor does not report.
+const SUBSTITUTE: char = '\u{2426}';
 const HELP: &str =
     "End a statement with `;`, and a command with its line. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
   :branch NAME          use this branch
@@ -67,6 +69,10 @@ fn create_editor(history: FileHistory) -> Result<Editor<TabInserter, FileHistory
     let config = Config::builder().completion_type(CompletionType::List).build();
     let mut editor = Editor::with_history(config, history)?;
     editor.set_helper(Some(TabInserter));
+    for character in '\u{80}'..='\u{9f}' {
+        let key = KeyEvent::new(character, Modifiers::NONE);
+        editor.bind_sequence(key, Cmd::Insert(1, SUBSTITUTE.into()));
+    }
     Ok(editor)
 }
 
@@ -150,6 +156,12 @@ pub(super) async fn run_shell(
         for step in steps {
             let result = match step {
                 Step::Command(":quit" | ":exit") => return Ok(()),
+                Step::Command(text) | Step::Statement(text) if text.contains(SUBSTITUTE) => {
+                    Err(anyhow!(
+                        "{SUBSTITUTE} marks a control character that the shell cannot read; \
+                         write it as an escape, such as \\u0085"
+                    ))
+                }
                 Step::Command(command) => shell.run_command(command).await,
                 Step::Statement(statement) => shell.run_statement(statement).await,
             };

@@ -124,3 +124,18 @@ async fn the_status_command_of_an_interrupted_write_names_its_branch() {
     let output = terminal.read_until("decides it").await;
     assert!(output.contains(r"--branch='it'\''s new'`"), "{output}");
 }
+
+#[tokio::test]
+async fn a_statement_with_a_typed_control_character_is_refused() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    for character in ['\u{80}', '\u{85}', '\u{9b}'] {
+        terminal.send_keys(&format!("CREATE (:File {{path: 'a{character}b'}});\r")).await;
+        terminal.read_until("\x1b[?2004l").await;
+        let output = terminal.read_until("> ").await;
+        assert!(output.contains("control character"), "{output}");
+    }
+    assert_eq!(list_paths(&cluster).await, json!([]));
+    terminal.send_keys("CREATE (:File {path: 'a\\u0085b'});\r").await;
+    terminal.read_until(" ms").await;
+    assert_eq!(list_paths(&cluster).await, json!([["a\u{85}b"]]));
+}

@@ -123,7 +123,12 @@ impl Branch {
     #[boxed_future]
     pub async fn find_write(&self, write_id: &str) -> Result<Option<WriteRecord>> {
         self.read_system_trees(|snapshot| async move {
-            snapshot.get_row(WRITE_ID_TREE, write_id.as_bytes()).await
+            let mut record: Option<WriteRecord> =
+                snapshot.get_row(WRITE_ID_TREE, write_id.as_bytes()).await?;
+            if let Some(record) = &mut record {
+                record.expire_result(&snapshot, &*self.0.scope.context.evaluator);
+            }
+            Ok(record)
         })
         .await
     }
@@ -352,7 +357,7 @@ impl Branch {
         let replay = |snapshot: Snapshot| async move {
             let mut transaction = Transaction::new(snapshot);
             if request.get_write().is_some() {
-                return find_replay(request, &transaction).await?.transpose();
+                return find_replay(&self.0.scope, request, &transaction).await?.transpose();
             }
             let receipt = decide_request(&self.0.scope, request, &mut transaction).await?;
             let has_effect = !transaction.edits.is_empty() || transaction.count_written_bytes() > 0;

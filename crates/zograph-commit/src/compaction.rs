@@ -19,7 +19,7 @@ use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
 use crate::committer::{create_tombstone_policy, get_max_version};
 use crate::{Branch, Claim, ErrorCode, Job, JobRequest, MAIN_BRANCH, Result, Rewrite, Snapshot};
 
-const JOB_KIND: &str = "compact";
+pub(crate) const JOB_KIND: &str = "compact";
 const CLAIM_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PUBLISH_RETRIES: usize = 3;
 
@@ -184,6 +184,7 @@ impl Compaction {
             .buffer_unordered(MAX_CONCURRENT_TREES)
             .try_collect::<()>()
             .await?;
+        job.branch().erase_expired_results(job, &worker.snapshot).await?;
         Ok(worker.report.into_inner())
     }
 }

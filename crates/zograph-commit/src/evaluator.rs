@@ -13,4 +13,9 @@ pub trait Evaluator: Send + Sync {
     /// It may be called several times for one request, and cancelled at any await, so it must
     /// have no other effect.
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes>;
+
+    /// Returns what remains of `result` once its version has expired, or `None` if all of it does.
+    fn expire_result(&self, _result: &Bytes) -> Option<Bytes> {
+        None
+    }
 }

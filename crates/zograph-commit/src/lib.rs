@@ -54,6 +54,7 @@ mod peer;
 mod peer_handler;
 mod pins;
 mod reader;
+mod result_expiry;
 mod retention;
 mod retired_names;
 mod routing;

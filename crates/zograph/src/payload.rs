@@ -109,6 +109,10 @@ impl Evaluator for PayloadEvaluator {
         }
         Ok(result)
     }
+
+    fn expire_result(&self, result: &Bytes) -> Option<Bytes> {
+        query::expire_rows(result)
+    }
 }
 
 #[cfg(test)]

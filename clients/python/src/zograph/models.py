@@ -49,7 +49,10 @@ class ReadResult(Struct, frozen=True):
 
 
 class QueryResult(Struct, frozen=True):
-    """The rows of a query at `version`, which a write query created."""
+    """The rows of a query at `version`, which a write query created.
+
+    With `rows_expired`, a replayed write has no rows because its version has expired.
+    """
 
     version: int
     columns: list[str]
@@ -58,6 +61,7 @@ class QueryResult(Struct, frozen=True):
     replayed: bool = False
     column_types: list[Any] | None = None
     counts: RowCounts | None = None
+    rows_expired: bool = False
 
     def to_dicts(self) -> list[Row]:
         """Returns each row by column name."""

@@ -194,7 +194,9 @@ fn format_row_count(row_count: usize) -> String {
 
 fn format_response(response: &QueryResponse) -> String {
     let (mut lines, mut summary) = (Vec::new(), Vec::new());
-    if !response.columns.is_empty() {
+    if response.rows_expired {
+        summary.push("the returned rows have expired".to_owned());
+    } else if !response.columns.is_empty() {
         lines.push(format_rows(&response.columns, &response.rows));
         summary.push(format_row_count(response.rows.len()));
     }

@@ -1,13 +1,25 @@
 //! Tells whether a branch continues an earlier head after more epochs than a head names.
 
+use bytes::Bytes;
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::Roots;
 use crate::Result;
 use crate::format::{
-    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE,
+    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
+    decode_row, encode_row,
 };
+
+/// Returns a row of `tree` without the result of its write, which may since have been erased.
+fn remove_result(tree: TreeId, value: Option<Bytes>) -> Result<Option<Bytes>> {
+    let Some(row) = value.as_ref().filter(|_| tree == WRITE_ID_TREE) else { return Ok(value) };
+    let mut record = decode_row("write-ID index", row)?;
+    if let WriteRecord::Committed { result, .. } = &mut record {
+        result.clear();
+    }
+    Ok(Some(encode_row(&record)))
+}
 
 impl Roots {
     /// Whether this history has the last record of `old`, or if that has expired, its last commit.
@@ -37,8 +49,8 @@ impl Roots {
             let options = ScanOptions { changed_after: Some(position), ..ScanOptions::default() };
             let mut scanner = old.snapshot.scan(tree, keys, options);
             while let Some(entry) = scanner.next().await? {
-                if self.snapshot.get(tree, &entry.key).await?.and_then(|it| it.value) != entry.value
-                {
+                let value = self.snapshot.get(tree, &entry.key).await?.and_then(|it| it.value);
+                if remove_result(tree, value)? != remove_result(tree, entry.value)? {
                     return Ok(false);
                 }
             }

@@ -202,6 +202,10 @@ impl Collector {
         let (mut segments, mut keys) = (roots.snapshot.scan_segments(expired), Vec::new());
         while let Some(Segment { base, end, .. }) = segments.try_next().await? {
             if pinned_positions.range(get_base_position(base)..end.position).next().is_none() {
+                // First, so that a later collection finds the segment if this one is interrupted.
+                if !has_deleted && !roots.snapshot.is_live() {
+                    branch.erase_results_of_deleted_branch(&roots.snapshot).await?;
+                }
                 keys.push(Segment::encode_key(end.version, end.position));
                 has_deleted = true;
             }

@@ -185,7 +185,11 @@ pub(super) async fn evaluate_request(
         meter.release_memory();
         // These errors can end an evaluation before it has read the write-ID index.
         if needs_new_plan || code == ErrorCode::LimitExceeded || code.is_fault() {
-            let lookup = Box::pin(timeout_at(deadline, find_replay(&request, &transaction))).await;
+            let lookup = Box::pin(timeout_at(
+                deadline,
+                find_replay(&committer.scope, &request, &transaction),
+            ))
+            .await;
             match lookup.unwrap_or_else(|_| Err(create_timeout_error())) {
                 Ok(Some(replay)) => outcome = replay,
                 Err(error) if !code.is_fault() => outcome = Err(error),

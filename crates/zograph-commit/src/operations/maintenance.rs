@@ -11,6 +11,7 @@ use crate::format::{
     Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
     Segment, encode_row,
 };
+use crate::result_expiry::ERASED_POSITION_KEY;
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
@@ -34,6 +35,7 @@ pub(crate) enum MaintenanceOperation {
     DeleteSegments(Vec<Bytes>),
     SetRetention(Option<Duration>),
     RaiseDeletionFence,
+    SetErasedPosition(u64),
 }
 
 /// What protects the output files of a rewrite from the collector.
@@ -80,6 +82,9 @@ impl MaintenanceOperation {
             Self::SetRetention(retention) => {
                 transaction.put(SETTING_TREE, RETENTION_KEY, encode_row(retention));
                 ExpiryOperation::Cancel.decide(transaction);
+            }
+            Self::SetErasedPosition(position) => {
+                transaction.put(SETTING_TREE, ERASED_POSITION_KEY, encode_row(position));
             }
             Self::RaiseDeletionFence => {
                 let fence = transaction.snapshot().position() + 1;

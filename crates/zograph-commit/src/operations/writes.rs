@@ -13,7 +13,7 @@ use crate::format::{
     ChangeRecord, CommitInfo, Edit, MAX_TREE_COUNT, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
     encode_row, is_system_tree,
 };
-use crate::{Error, ErrorCode, Receipt, Result, Transaction, Write};
+use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
 pub(crate) async fn decide_request(
@@ -61,7 +61,7 @@ async fn decide_write(
     // If the index is cold, its blocks load while the payload is evaluated.
     let cached = transaction.get_row(WRITE_ID_TREE, key).now_or_never().transpose()?;
     if let Some(Some(record)) = cached {
-        return replay_write(write, nonce, record);
+        return replay_write(scope, transaction.snapshot(), write, nonce, record);
     }
     transaction.seed = nonce;
     let result = evaluate_write(scope, write, transaction, now_ms).await;
@@ -69,7 +69,7 @@ async fn decide_write(
         && let Some(record) = transaction.get_row(WRITE_ID_TREE, key).await?
     {
         transaction.discard_effects();
-        return replay_write(write, nonce, record);
+        return replay_write(scope, transaction.snapshot(), write, nonce, record);
     }
     let result = result?;
     let time_ms = scope.store().read_commit_time_ms().await;
@@ -89,6 +89,7 @@ async fn decide_write(
 /// Returns the decision that the write-ID index has on `request`. Unlike a read of `transaction`,
 /// this works after the evaluation has exceeded a limit.
 pub(crate) async fn find_replay(
+    scope: &BranchScope,
     request: &Request,
     transaction: &Transaction,
 ) -> Result<Option<Result<Receipt>>> {
@@ -97,13 +98,26 @@ pub(crate) async fn find_replay(
     let end = Some(KeyRange::all().after(key).start);
     transaction.watch_range(WRITE_ID_TREE, KeyRange { start: Bytes::copy_from_slice(key), end });
     let record = transaction.snapshot().get_row(WRITE_ID_TREE, key).await?;
-    Ok(match record.map(|record| replay_write(write, *nonce, record)) {
-        Some(Err(error)) => Some(Err(explain_fence(request, transaction.snapshot(), error).await)),
-        replay => replay,
-    })
+    Ok(
+        match record
+            .map(|record| replay_write(scope, transaction.snapshot(), write, *nonce, record))
+        {
+            Some(Err(error)) => {
+                Some(Err(explain_fence(request, transaction.snapshot(), error).await))
+            }
+            replay => replay,
+        },
+    )
 }
 
-fn replay_write(write: &Write, nonce: u64, record: WriteRecord) -> Result<Receipt> {
+fn replay_write(
+    scope: &BranchScope,
+    snapshot: &Snapshot,
+    write: &Write,
+    nonce: u64,
+    mut record: WriteRecord,
+) -> Result<Receipt> {
+    record.expire_result(snapshot, &*scope.context.evaluator);
     let write_id = &write.write_id;
     match record {
         WriteRecord::Committed { version, digest, request_nonce, result }
@@ -152,7 +166,8 @@ async fn evaluate_write(
     }
     if let Some(id) = write.job {
         let write_id = Some(write.write_id.clone());
-        jobs::close_job(transaction, id, JobState::Succeeded { write_id, result: result.clone() });
+        // The result is only in the write-ID index, where it expires.
+        jobs::close_job(transaction, id, JobState::Succeeded { write_id, result: Bytes::new() });
     }
     if transaction.edits.iter().any(|edit| matches!(edit, Edit::SetLive(false))) {
         jobs::abort_all_jobs(transaction, "the branch was deleted");

@@ -105,12 +105,13 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
     };
     match status.state {
         zograph_commit::JobState::Running => {}
-        zograph_commit::JobState::Succeeded { write_id, result } => {
+        zograph_commit::JobState::Succeeded { write_id, mut result } => {
             if let Some(write_id) = &write_id
-                && let Some(WriteRecord::Committed { version, .. }) =
+                && let Some(WriteRecord::Committed { version, result: write_result, .. }) =
                     branch.find_write(write_id).await?
             {
                 info.version = Some(version);
+                result = write_result;
             }
             (info.state, info.write_id) = (JobState::Succeeded, write_id);
             let (counts, result) = crate::counts::split_result(&result);

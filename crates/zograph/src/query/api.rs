@@ -102,4 +102,7 @@ pub struct QueryResponse {
     /// Writes only: the rows that changed. Absent for a schema change of a large table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub counts: Option<RowCounts>,
+    /// Replays only: `rows` is empty because the version of the write has expired.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rows_expired: bool,
 }

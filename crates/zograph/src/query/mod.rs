@@ -6,6 +6,7 @@
 
 mod api;
 mod changed_rows;
+mod expired_result;
 mod index;
 mod job;
 mod json;
@@ -16,6 +17,7 @@ mod update;
 use std::sync::{Arc, LazyLock};
 
 pub use api::{QueryRequest, QueryResponse};
+pub(crate) use expired_result::expire_rows;
 pub(crate) use json::{check_parameter_bytes, deserialize_parameters, measure_json};
 pub use parameter::Parameter;
 use payload::{QueryPayload, encode_statement};
@@ -122,6 +124,7 @@ async fn run_read_query(
         write_id: None,
         replayed: None,
         counts: None,
+        rows_expired: false,
     })
 }
 
@@ -232,7 +235,12 @@ impl Database {
         };
         let (receipt, result) =
             self.submit_statement(statement, options, payload, expected_version, as_job).await?;
-        let StoredResult(columns, rows, column_types) = decode_result(&receipt, &result)?;
+        let expired_columns = expired_result::decode_expired_columns(&result);
+        let rows_expired = expired_columns.is_some();
+        let StoredResult(columns, rows, column_types) = match expired_columns {
+            Some(columns) => StoredResult(columns, Vec::new(), None),
+            None => decode_result(&receipt, &result)?,
+        };
         let WriteResponse { version, write_id, replayed, counts } = receipt;
         let column_types =
             column_types.or_else(|| typed_results.then(|| vec![Json::Null; columns.len()]));
@@ -244,6 +252,7 @@ impl Database {
             write_id: Some(write_id),
             replayed: Some(replayed),
             counts,
+            rows_expired,
         })
     }
 }

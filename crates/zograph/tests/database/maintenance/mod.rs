@@ -15,6 +15,7 @@ mod lost_branches;
 mod merge_bases;
 mod paused_merges;
 mod restored_stores;
+mod result_expiry;
 mod retention;
 mod slow_link;
 mod verification;

@@ -1,0 +1,125 @@
+//! The values in the stored result of a write expire with its version; the write ID never does.
+//!
+//! Readers hide those values as soon as the retention bounds have passed the version. A job later
+//! erases them by rewriting the runs of the write-ID index, which changes no answer.
+
+use bytes::Bytes;
+use zograph_store::boxed_future;
+use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner};
+
+use crate::format::{
+    LOG_TREE, LogEntry, SETTING_TREE, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
+};
+use crate::operations::{MaintenanceOperation, Request};
+use crate::{Branch, Claim, ErrorCode, Evaluator, Job, JobRequest, Result, Rewrite, Snapshot};
+
+/// Holds the position up to which the expired results have been erased.
+pub(crate) const ERASED_POSITION_KEY: Bytes = Bytes::from_static(b"erased-results");
+
+impl WriteRecord {
+    /// Removes the part of the result that has expired in `snapshot`. Returns whether there was one.
+    pub(crate) fn expire_result(&mut self, snapshot: &Snapshot, evaluator: &dyn Evaluator) -> bool {
+        if let Self::Committed { version, result, .. } = self
+            && *version < snapshot.get_control().bounds.min_version
+            && let Some(remainder) = evaluator.expire_result(result)
+        {
+            *result = remainder;
+            return true;
+        }
+        false
+    }
+}
+
+fn scan_run(snapshot: &Snapshot, run: &Run, changed_after: Option<u64>) -> Scanner {
+    let options = ScanOptions { changed_after, bypass_cache: true, ..ScanOptions::default() };
+    snapshot.tables().scan(&[Layer::Run(run.clone())], KeyRange::all(), u64::MAX, options)
+}
+
+impl Branch {
+    /// Erases the expired results in the runs that `job` has claimed.
+    #[boxed_future]
+    pub(crate) async fn erase_expired_results(&self, job: &Job, snapshot: &Snapshot) -> Result<()> {
+        let runs = job.list_claimed_runs(snapshot, WRITE_ID_TREE);
+        let min_version = snapshot.get_control().bounds.min_version;
+        if runs.is_empty() || min_version == 0 {
+            return Ok(());
+        }
+        let retained: Option<LogEntry> =
+            snapshot.get_row(LOG_TREE, &LogEntry::encode_key(min_version)).await?;
+        let expired_position = retained.map_or(0, |entry| entry.position.saturating_sub(1));
+        let erased_position = snapshot.get_row(SETTING_TREE, &ERASED_POSITION_KEY).await?;
+        if expired_position <= erased_position.unwrap_or(0) {
+            return Ok(());
+        }
+        for run in &runs {
+            if self.has_expired_results(snapshot, run, erased_position).await? {
+                self.rewrite_results(job, snapshot, run).await?;
+            }
+        }
+        let operation = MaintenanceOperation::SetErasedPosition(expired_position);
+        self.submit(Request::Maintenance(operation)).await.map(drop)
+    }
+
+    /// Erases the expired results of a deleted branch, which nobody compacts.
+    #[boxed_future]
+    pub(crate) async fn erase_results_of_deleted_branch(&self, snapshot: &Snapshot) -> Result<()> {
+        let erased_position = snapshot.get_row(SETTING_TREE, &ERASED_POSITION_KEY).await?;
+        for layer in snapshot.get_layers(WRITE_ID_TREE) {
+            if let Layer::Run(run) = layer
+                && self.has_expired_results(snapshot, run, erased_position).await?
+            {
+                let request = JobRequest {
+                    claim: Claim::Trees(vec![WRITE_ID_TREE]),
+                    creates_branch: true,
+                    ..JobRequest::new(crate::compaction::JOB_KIND)
+                };
+                let job = match self.open_maintenance_job(request).await {
+                    // The job that holds the claim erases them.
+                    Err(error) if error.code == ErrorCode::WriteInProgress => return Ok(()),
+                    job => job?,
+                };
+                let work =
+                    async { self.erase_expired_results(&job, &self.read_state().await?.1).await };
+                return job.run_to_end(work, |()| Bytes::new()).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the new value of an `entry` of the write-ID index, if part of it has expired.
+    fn expire_entry(&self, snapshot: &Snapshot, entry: &Entry) -> Result<Option<Bytes>> {
+        let mut record: WriteRecord =
+            decode_row("write-ID index", entry.value.as_deref().unwrap_or_default())?;
+        let has_expired = record.expire_result(snapshot, &*self.0.scope.context.evaluator);
+        Ok(has_expired.then(|| encode_row(&record)))
+    }
+
+    async fn has_expired_results(
+        &self,
+        snapshot: &Snapshot,
+        run: &Run,
+        erased_position: Option<u64>,
+    ) -> Result<bool> {
+        let mut entries = scan_run(snapshot, run, erased_position);
+        while let Some(entry) = entries.next().await? {
+            if self.expire_entry(snapshot, &entry)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn rewrite_results(&self, job: &Job, snapshot: &Snapshot, run: &Run) -> Result<()> {
+        let mut writer = snapshot.tables().create_writer(job.namer());
+        let mut entries = scan_run(snapshot, run, None);
+        while let Some(entry) = entries.next().await? {
+            let value = self.expire_entry(snapshot, &entry)?.or(entry.value);
+            writer.push(&entry.key, value.as_deref(), entry.version)?;
+            writer.wait_for_uploads().await?;
+        }
+        let outputs = writer.finish().await?.into_iter().collect();
+        let rewrite =
+            Rewrite { tree: WRITE_ID_TREE, inputs: vec![run.id()], outputs, purged_version: 0 };
+        job.publish_rewrite(rewrite).await
+    }
+}

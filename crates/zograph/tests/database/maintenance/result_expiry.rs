@@ -1,0 +1,71 @@
+//! The rows that a write has returned expire with its version.
+
+use serde_json::{Value as Json, json};
+use zograph_table::TreeId;
+
+use super::fixture::{Cluster, EIGHT_DAYS, Process};
+use crate::harness::*;
+
+const WRITE_ID_TREE: TreeId = TreeId(1);
+
+async fn send_statement(process: &Process, branch: &str, write_id: &str) -> Json {
+    let query = format!("CREATE (f:File {{path: '{write_id}-secret', size: 1}}) RETURN f.path");
+    let request = json!({"branch": branch, "query": query, "write_id": write_id});
+    json!(process.database.query(parse(request)).await.unwrap())
+}
+
+async fn has_stored_rows(cluster: &Cluster, branch: &str, write_id: &str) -> bool {
+    let (_, snapshot) = cluster.start_process().get_branch(branch).read_state().await.unwrap();
+    let entry = snapshot.get(WRITE_ID_TREE, write_id.as_bytes()).await.unwrap().unwrap();
+    String::from_utf8_lossy(&entry.value.unwrap()).contains("secret")
+}
+
+async fn expire_history(cluster: &Cluster) {
+    cluster.start_process().collect_all().await;
+    cluster.advance_time(EIGHT_DAYS).await;
+    cluster.start_process().collect_all().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_of_an_expired_version_has_no_rows_and_compaction_erases_them() {
+    let (cluster, _) = Cluster::create(1).await;
+    let writer = cluster.start_process();
+    let mut expected = send_statement(&writer, "main", "old").await;
+    expected["replayed"] = json!(true);
+    assert_eq!(send_statement(&writer, "main", "old").await, expected);
+    let retained = send_statement(&writer, "main", "latest").await;
+    expire_history(&cluster).await;
+
+    expected["rows"] = json!([]);
+    expected["rows_expired"] = json!(true);
+    assert_eq!(send_statement(&writer, "main", "old").await, expected);
+    writer.compact(json!({})).await;
+    assert!(!has_stored_rows(&cluster, "main", "old").await);
+    assert_eq!(send_statement(&cluster.start_process(), "main", "old").await, expected);
+    assert_eq!(send_statement(&writer, "main", "latest").await["rows"], retained["rows"]);
+
+    writer.commit("main", json!([])).await;
+    expire_history(&cluster).await;
+    writer.compact(json!({})).await;
+    assert!(!has_stored_rows(&cluster, "main", "latest").await);
+    cluster.assert_undamaged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn collection_erases_the_result_rows_of_a_deleted_branch() {
+    let (cluster, _) = Cluster::create(1).await;
+    let writer = cluster.start_process();
+    writer
+        .database
+        .create_branch(parse(json!({"branch": "task", "source": "main"})))
+        .await
+        .unwrap();
+    send_statement(&writer, "task", "old").await;
+    writer.database.delete_branch(parse(json!({"branch": "task", "force": true}))).await.unwrap();
+    assert!(has_stored_rows(&cluster, "task", "old").await);
+    expire_history(&cluster).await;
+    assert!(!has_stored_rows(&cluster, "task", "old").await);
+    assert_eq!(send_statement(&writer, "task", "old").await["rows_expired"], true);
+    expire_history(&cluster).await;
+    cluster.assert_undamaged().await;
+}

@@ -27,5 +27,5 @@ pub use digest::{InputDigest, PART_BYTES, PartId, SharedHasher};
 pub use input::{Chunk, Input, InputReader, RowSink, Source};
 pub use location::Locator;
 pub use memory::DecodeMemory;
-pub use options::{Format, ReadOptions};
+pub use options::{Format, Quoting, ReadOptions};
 pub use output::{TableWriter, WriteOptions, create_table_writer};

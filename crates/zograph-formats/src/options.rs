@@ -38,6 +38,16 @@ impl FromStr for Format {
     }
 }
 
+/// What `"` means in a CSV file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Quoting {
+    /// Double quotes may enclose a field, as in RFC 4180.
+    Double,
+    /// No field is quoted, and `"` is text.
+    None,
+}
+
 /// How to read one input. The defaults read what an export writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -66,4 +76,7 @@ pub struct ReadOptions {
     // Stored digests hash these options, and predate this one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub exact_text: bool,
+    /// CSV: by default `double`, but a record with tabs or `|` that is valid either way is refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quoting: Option<Quoting>,
 }

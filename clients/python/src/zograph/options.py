@@ -94,6 +94,7 @@ class FileOptions(TypedDict, total=False):
     ignore_unknown_columns: bool
     assume_utc: bool
     delimiter: str
+    quoting: Literal["double", "none"]
     no_header: bool
     null_value: str
     trim: bool

@@ -11,7 +11,7 @@ use super::{BYTE_ORDER_MARK, DELIMITERS, FormulaEscape, needs_quotes};
 use crate::columns::{Target, reject_unnamed_value};
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::{create_invalid_request_error, quote_excerpt};
-use crate::options::ReadOptions;
+use crate::options::{Quoting, ReadOptions};
 use crate::text::{TextChunk, TextReader};
 
 /// What the header determines.
@@ -23,6 +23,8 @@ struct Layout {
     omitted_positions: Vec<usize>,
     /// The header line, unless a row of the column names could only be written the same way.
     header: Option<String>,
+    /// Whether the options or a quoted column name tell what `"` means.
+    is_quoting_known: bool,
 }
 
 pub(crate) struct CsvReader {
@@ -45,10 +47,18 @@ impl CsvReader {
             text.skip_line()?;
         }
         let (terminator, trim) = (text.terminator, target.options.trim);
-        let dialect = Dialect { delimiter: delimiter.unwrap_or(b','), terminator, trim };
+        let is_quoting_known = target.options.quoting.is_some();
+        let quoting = target.options.quoting.unwrap_or(Quoting::Double);
+        let dialect = Dialect { delimiter: delimiter.unwrap_or(b','), terminator, trim, quoting };
         let positions = (0..target.table.columns.len()).map(Some).collect();
-        let mut layout =
-            Layout { target, dialect, positions, omitted_positions: Vec::new(), header: None };
+        let mut layout = Layout {
+            target,
+            dialect,
+            positions,
+            omitted_positions: Vec::new(),
+            header: None,
+            is_quoting_known,
+        };
         if !layout.target.options.no_header {
             let locator = layout.target.locator.clone();
             let find_line_end = |bytes: &[u8]| Some(memchr::memchr(terminator, bytes)? + 1);
@@ -125,6 +135,7 @@ impl Layout {
         }
         self.positions = self.target.match_fields(names)?;
         self.omitted_positions = self.target.list_omitted_positions(&self.positions);
+        self.is_quoting_known |= fields.iter().any(|field| field.is_quoted);
         let is_ambiguous = fields.iter().all(|field| field.is_quoted && needs_quotes(&field.text));
         self.header = (!is_ambiguous).then(|| line.trim_end_matches(['\r', '\n']).to_owned());
         Ok(())
@@ -174,6 +185,40 @@ impl Layout {
             }
         }
         Ok(true)
+    }
+
+    /// Refuses a valid `record` whose lines are other valid rows if its quotes are text. Many programs
+    /// write tabs or `|` without quoting, whereas `,` and `;` imply RFC 4180.
+    fn check_quoting(&self, record: &str, fields: &[Field<'_>]) -> Result<()> {
+        if self.is_quoting_known || b",;".contains(&self.dialect.delimiter) {
+            return Ok(());
+        }
+        // `""` and a doubled quote within one line come from a quoting writer, unlike `"""text"""`.
+        let may_be_text = |field: &Field<'_>| {
+            let text = field.text.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
+            let has_doubled_quote = text.unwrap_or(&field.text).contains('"');
+            !field.text.is_empty()
+                && (!has_doubled_quote || field.text.as_bytes().contains(&self.dialect.terminator))
+        };
+        if !fields.iter().filter(|field| field.is_quoted).any(may_be_text)
+            || self.parse_without_quoting(record).is_err()
+        {
+            return Ok(());
+        }
+        Err(create_invalid_request_error(format!(
+            "the quotes in {} may enclose a field or be text; pass --quoting double or --quoting none",
+            quote_excerpt(record)
+        )))
+    }
+
+    fn parse_without_quoting(&self, lines: &str) -> Result<()> {
+        let dialect = Dialect { quoting: Quoting::None, ..self.dialect };
+        let mut tokenizer = Tokenizer::new(dialect, lines, 0);
+        let (mut fields, mut row) = (Vec::new(), self.target.create_default_row());
+        while let Some(record) = tokenizer.read_record(&mut fields)? {
+            self.parse_record(record, &fields, &mut row)?;
+        }
+        Ok(())
     }
 
     fn parse_field(&self, field: &Field<'_>, position: usize, value: &mut Value) -> Result<()> {
@@ -233,6 +278,7 @@ impl Chunk for CsvChunk {
             };
             let reservation = target.memory.reserve_record(record);
             if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
+                self.layout.check_quoting(record, &fields).map_err(locate)?;
                 sink(line_number, &row, omitted_positions).map_err(locate)?;
             }
             if reservation.is_some() {

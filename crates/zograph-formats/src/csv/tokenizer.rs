@@ -10,6 +10,9 @@ use memchr::{memchr, memchr_iter, memchr2, memrchr};
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::location::create_invalid_request_error;
+use crate::options::Quoting;
+
+const QUOTING_ADVICE: &str = "If the file does not quote its fields, pass --quoting none";
 
 /// The most fields in a record: the most columns of a spreadsheet.
 const MAX_FIELD_COUNT: usize = 16_384;
@@ -21,6 +24,7 @@ pub(super) struct Dialect {
     pub(super) terminator: u8,
     /// Whether spaces around a field are ignored.
     pub(super) trim: bool,
+    pub(super) quoting: Quoting,
 }
 
 pub(super) struct Field<'a> {
@@ -44,6 +48,9 @@ impl Dialect {
     ///
     /// This is the only pass over a file that is sequential, so it visits quotes only.
     pub(super) fn find_last_boundary(self, bytes: &[u8]) -> Option<usize> {
+        if self.quoting == Quoting::None {
+            return Some(memrchr(self.terminator, bytes)? + 1);
+        }
         let (mut boundary, mut offset) = (None, 0);
         loop {
             let quote = memchr(b'"', &bytes[offset..]).map(|length| offset + length);
@@ -94,7 +101,9 @@ impl<'a> Tokenizer<'a> {
             }
             self.skip_bytes(|dialect, byte| dialect.is_padding(byte));
             fields.push(match bytes.get(self.offset) {
-                Some(b'"') => self.read_quoted_field()?,
+                Some(b'"') if self.dialect.quoting == Quoting::Double => {
+                    self.read_quoted_field()?
+                }
                 _ => self.read_unquoted_field(),
             });
             let record = &self.text[start..self.offset];
@@ -109,7 +118,7 @@ impl<'a> Tokenizer<'a> {
                 Some(_) => {
                     return Err(create_invalid_request_error(format!(
                         "text follows the closing quote of field {}; a quote inside a quoted \
-                         field must be doubled",
+                         field must be doubled. {QUOTING_ADVICE}",
                         fields.len()
                     )));
                 }
@@ -137,8 +146,11 @@ impl<'a> Tokenizer<'a> {
     }
 
     fn read_quoted_field(&mut self) -> Result<Field<'a>> {
-        let end = find_closing_quote(self.text.as_bytes(), self.offset + 1)
-            .ok_or_else(|| create_invalid_request_error("a quoted field has no closing quote"))?;
+        let end = find_closing_quote(self.text.as_bytes(), self.offset + 1).ok_or_else(|| {
+            create_invalid_request_error(format!(
+                "a quoted field has no closing quote. {QUOTING_ADVICE}"
+            ))
+        })?;
         let content = &self.text[self.offset + 1..end];
         self.line_number += memchr_iter(self.dialect.terminator, content.as_bytes()).count() as u64;
         self.offset = end + 1;

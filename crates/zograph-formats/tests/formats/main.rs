@@ -7,6 +7,7 @@ mod csv_input;
 mod exact_values;
 mod json_lines;
 mod memory;
+mod quoting;
 mod round_trip;
 
 use std::io::Cursor;

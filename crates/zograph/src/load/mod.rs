@@ -54,4 +54,6 @@ pub use scip::MAX_SMALL_INDEX_BYTES;
 pub(crate) use sort::{Record, RecordBuffer};
 pub use upload::*;
 pub(crate) use view::TreeView;
-pub use zograph_formats::{Format, Input, PART_BYTES, PartId, ReadOptions, Source, WriteOptions};
+pub use zograph_formats::{
+    Format, Input, PART_BYTES, PartId, Quoting, ReadOptions, Source, WriteOptions,
+};

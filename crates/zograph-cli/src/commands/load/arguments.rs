@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use zograph::load::{
     DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
-    ReadOptions, ScipOptions, Source, WriteOptions,
+    Quoting, ReadOptions, ScipOptions, Source, WriteOptions,
 };
 use zograph::{Error, ErrorCode, Precondition, Value, parse_exact_json};
 
@@ -81,6 +81,9 @@ struct ReadArguments {
     /// CSV: the field delimiter [default: the one of , ; | and tab that the header uses]
     #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
     delimiter: Option<char>,
+    /// CSV: whether " encloses fields or is text [default: double; an ambiguous record is refused]
+    #[arg(long, value_parser = parse_choice::<Quoting>(["double", "none"]))]
+    quoting: Option<Quoting>,
     /// CSV: there is no header; the fields are the table's columns, key columns first
     #[arg(long)]
     no_header: bool,
@@ -136,7 +139,7 @@ struct ResourceArguments {
 
 /// Parses one of `names`, which must be the JSON names of `T`.
 fn parse_choice<T: DeserializeOwned + Clone + Send + Sync + 'static>(
-    names: [&'static str; 3],
+    names: impl IntoIterator<Item = &'static str>,
 ) -> impl TypedValueParser<Value = T> {
     PossibleValuesParser::new(names).try_map(|name| -> Result<T, serde::de::value::Error> {
         T::deserialize(name.into_deserializer())
@@ -160,6 +163,7 @@ impl ReadArguments {
             ignore_unknown_columns: self.ignore_unknown_columns,
             assume_utc: self.assume_utc,
             delimiter: self.delimiter,
+            quoting: self.quoting,
             no_header: self.no_header,
             null_value: self.null_value,
             trim: self.trim,

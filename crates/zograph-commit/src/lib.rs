@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `error`, `observable`, `flow`, `statistics` | Basic types |
 //! | `format`, `name` | The stored objects and their keys |
+//! | `key_generator` | Integers that are unique in the database |
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
 //! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
 //! | `operations` | The kinds of request, and how each is decided |
@@ -42,6 +43,7 @@ pub mod format;
 mod heads;
 mod identity;
 mod jobs;
+mod key_generator;
 mod listing;
 mod log;
 mod members;
@@ -79,6 +81,7 @@ pub use format::{
 pub use heads::UpgradeReport;
 pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{Job, JobStart};
+pub use key_generator::KeyGenerator;
 pub use listing::{BranchInfo, BranchPage, BranchQueue, MAX_CONCURRENT_BRANCHES};
 pub use members::MemberStatus;
 pub use name::{BranchName, MAIN_BRANCH};

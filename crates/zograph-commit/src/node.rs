@@ -21,8 +21,8 @@ use crate::log::retry_after_missing_file;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
 use crate::{
-    Branch, BranchName, DatabaseId, Evaluator, NodeOptions, NodeStatistics, Result, ThreadPools,
-    UpgradeReport, peer_handler,
+    Branch, BranchName, DatabaseId, Evaluator, KeyGenerator, NodeOptions, NodeStatistics, Result,
+    ThreadPools, UpgradeReport, peer_handler,
 };
 
 /// The memory that the states of unused branches may hold, besides the most recent one.
@@ -91,6 +91,7 @@ impl Node {
             log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
             nonce: store.runtime().generate_u64(),
             cluster: Cluster::new(store.clone(), options.transport.clone()),
+            key_generator: KeyGenerator::new(store.clone()),
             store,
             tables,
             evaluator,
@@ -123,6 +124,11 @@ impl Node {
     /// The reader and writer of runs.
     pub fn tables(&self) -> &TableStore {
         &self.context.tables
+    }
+
+    /// The source of this process's generated keys.
+    pub fn get_key_generator(&self) -> &KeyGenerator {
+        &self.context.key_generator
     }
 
     /// The options that the node was created with.

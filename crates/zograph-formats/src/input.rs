@@ -56,6 +56,9 @@ pub type RowSink<'a> = dyn FnMut(u64, &[Value], &[usize]) -> Result<()> + 'a;
 
 /// Consecutive records of an input, not yet parsed.
 pub trait Chunk: Send {
+    /// Returns an upper bound on the number of rows, without parsing them.
+    fn get_max_row_count(&self) -> u64;
+
     /// Passes every row to `sink`. Errors, those of `sink` included, name the input and the record.
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()>;
 }

@@ -124,6 +124,10 @@ impl JsonLinesChunk {
 }
 
 impl Chunk for JsonLinesChunk {
+    fn get_max_row_count(&self) -> u64 {
+        self.text.line_count
+    }
+
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let locator = &self.target.locator;
         let lines = self.text.get_text(locator)?.split(char::from(self.text.terminator));

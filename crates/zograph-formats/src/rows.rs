@@ -73,6 +73,10 @@ struct RowChunk {
 }
 
 impl Chunk for RowChunk {
+    fn get_max_row_count(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let target = &self.target;
         let mut decode_row = |row_number, mut row: Row| {

@@ -20,6 +20,8 @@ const MAX_SPARE_BUFFER_COUNT: usize = 2;
 pub(crate) struct TextChunk {
     bytes: Vec<u8>,
     pub(crate) first_line_number: u64,
+    /// Includes the line after the last terminator, which may be empty.
+    pub(crate) line_count: u64,
     pub(crate) terminator: u8,
     /// The encoding of the input, from which `bytes` were converted.
     encoding: &'static Encoding,
@@ -141,8 +143,15 @@ impl TextReader {
         let first_line_number = self.line_number;
         self.line_number += memchr::memchr_iter(self.terminator, &bytes).count() as u64;
         let (terminator, spare_sender) = (self.terminator, self.spare_buffers.0.clone());
-        let encoding = self.encoding;
-        Ok(Some(TextChunk { bytes, first_line_number, terminator, encoding, spare_sender }))
+        let (encoding, line_count) = (self.encoding, self.line_number - first_line_number + 1);
+        Ok(Some(TextChunk {
+            bytes,
+            first_line_number,
+            line_count,
+            terminator,
+            encoding,
+            spare_sender,
+        }))
     }
 
     /// Returns a length of the unread bytes that `find_boundary` accepts, or all at the end.

@@ -118,6 +118,28 @@ impl<'a> Graph<'a> {
         Ok(key)
     }
 
+    /// Like [`Self::insert_row`], after setting the key column at `position` to a generated key that
+    /// no row has.
+    pub async fn insert_with_generated_key(
+        &mut self,
+        table: &TableSchema,
+        row: &mut [Value],
+        position: usize,
+    ) -> Result<Bytes> {
+        let mut step = 1;
+        loop {
+            let keys = self.transaction.get_key_generator()?.generate_keys(step).await?;
+            row[position] = Value::Int(keys.end - 1);
+            let key = table.encode_key(row)?;
+            if !self.contains_row(table, &key).await? {
+                self.put_row(table, key.clone(), row).await?;
+                return Ok(key);
+            }
+            // Keys imported from another database form long consecutive series.
+            step = step.saturating_mul(2);
+        }
+    }
+
     /// Deletes the row with the primary key `key` and the rows that it owns, and returns whether it
     /// existed. With `detach`, also deletes the edges of the deleted nodes.
     pub async fn delete_row(

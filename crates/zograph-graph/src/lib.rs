@@ -57,7 +57,9 @@ pub use row::Row;
 pub use schema::{ColumnDefinition, Schema, TableDefinition, TableKind, check_name};
 pub use sort_order::{SortOrder, quote_name};
 pub use spill::{Spill, SpilledWrites};
-pub use table::{ColumnId, ColumnSchema, Direction, Endpoints, Ownership, TableId, TableSchema};
+pub use table::{
+    ColumnId, ColumnSchema, Direction, Endpoints, GENERATED_KEY, Ownership, TableId, TableSchema,
+};
 pub use translation::{IdTranslator, Translation};
 pub use value::Value;
 pub use visitor::RowVisitor;

@@ -7,7 +7,7 @@ use zograph_commit::{Error, Result};
 use zograph_table::TreeId;
 
 use crate::{
-    ColumnDefinition, ColumnType, Identity, IndexSchema, Name, Value,
+    ColumnDefinition, ColumnType, Identity, IndexSchema, Name, ScalarType, Value,
     errors::{
         add_context, create_conflict_error, create_invalid_request_error,
         create_limit_exceeded_error, truncate_text,
@@ -15,6 +15,9 @@ use crate::{
     limits::MAX_COLUMN_COUNT,
     schema::check_name,
 };
+
+/// The name of a key column whose omitted values are generated.
+pub const GENERATED_KEY: &str = "_id";
 
 /// Names the trees of a table. On another branch the same table can have another ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -153,6 +156,14 @@ impl TableSchema {
     /// Returns the position of the column `name` in `columns` and in a [`Row`](crate::Row).
     pub fn find_column(&self, name: &str) -> Option<usize> {
         self.columns.iter().position(|column| column.name == name)
+    }
+
+    /// Returns the position of the key column [`GENERATED_KEY`], if it has the type `int64`.
+    pub fn find_generated_column(&self) -> Option<usize> {
+        self.get_key_columns().iter().position(|column| {
+            column.name == GENERATED_KEY
+                && column.column_type == ColumnType::Scalar(ScalarType::Int64)
+        })
     }
 
     /// Returns the position of the column `id`.

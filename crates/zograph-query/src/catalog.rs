@@ -9,9 +9,8 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use zograph_graph::{Direction, Schema, TableSchema};
+use zograph_graph::{Direction, GENERATED_KEY, Schema, TableSchema};
 
-pub(crate) const GENERATED_KEY: &str = "_id";
 pub(crate) const UNLABELED_TABLE: &str = "_";
 
 /// Positions in [`Catalog::tables`], ascending.
@@ -64,7 +63,7 @@ impl Table {
         self.get_origin(reverse_direction(direction))
     }
 
-    pub(crate) fn is_generated(&self, position: usize) -> bool {
+    fn is_generated(&self, position: usize) -> bool {
         position < self.key_column_count && self.columns[position].name == GENERATED_KEY
     }
 

@@ -32,6 +32,7 @@ use crate::identity::delete_stale_declarations;
 use crate::identity::publication::{
     self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
+use crate::key_generator::copy_key_counter;
 use crate::operations::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
 use crate::retired_names::declare_unpublished_name;
 use crate::{
@@ -396,6 +397,7 @@ impl Backup {
         }
         drop(copies);
         self.copier.copy_retired_names().await?;
+        copy_key_counter(self.source.store(), &self.destination).await?;
 
         if self.read_tokens_hash().await? != previous_tokens_hash {
             publication::check_state(&self.destination, state).await?;

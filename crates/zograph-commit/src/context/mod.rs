@@ -26,7 +26,10 @@ use crate::format::Epoch;
 use crate::identity::Identity;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
-use crate::{BranchName, Counter, Error, ErrorCode, Evaluator, NodeOptions, Result, ThreadPools};
+use crate::{
+    BranchName, Counter, Error, ErrorCode, Evaluator, KeyGenerator, NodeOptions, Result,
+    ThreadPools,
+};
 
 /// Leaves the HTTP layer time to answer within 25 s.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
@@ -51,6 +54,7 @@ pub(crate) struct Context {
     pub(crate) swap_hedge_delay: AdaptiveDelay,
     pub(crate) history: HistoryCache,
     pub(crate) identity: Identity,
+    pub(crate) key_generator: KeyGenerator,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,
     /// The heavy evaluations that have just begun, and the long ones.

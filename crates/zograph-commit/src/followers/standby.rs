@@ -74,6 +74,7 @@ impl Term<'_> {
                 continue;
             };
             let (evaluator, start) = (context.evaluator.clone(), Instant::now());
+            let key_generator = context.key_generator.clone();
             let round = async move {
                 let snapshot = published.get_exact_snapshot();
                 let evaluate = async |(write_id, payload): (String, Bytes)| {
@@ -81,6 +82,7 @@ impl Term<'_> {
                     let absent_id = write_id + "\0";
                     let lookup = snapshot.get(WRITE_ID_TREE, absent_id.as_bytes());
                     let mut transaction = Transaction::new(snapshot.clone());
+                    transaction.set_key_generator(&key_generator);
                     drop(futures::join!(lookup, evaluator.evaluate(&payload, &mut transaction)));
                 };
                 samples.into_iter().map(evaluate).collect::<FuturesUnordered<_>>().count().await

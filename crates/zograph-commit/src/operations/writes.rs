@@ -150,6 +150,7 @@ async fn evaluate_write(
         }
         None => jobs::free_write_id(scope, transaction, &write.write_id, false, now_ms)?,
     }
+    transaction.set_key_generator(&scope.context.key_generator);
     let result = scope.context.evaluator.evaluate(&write.payload, transaction).await;
     // Checked first: an evaluator that has lost writes to the limit may fail for that reason.
     transaction.check_size()?;

@@ -16,7 +16,7 @@ use super::gaps::Gaps;
 use super::prefetched::PrefetchedReads;
 use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
-use crate::{Error, ErrorCode, Result};
+use crate::{Error, ErrorCode, KeyGenerator, Result};
 
 /// The limit on what one commit produces: the keys and values that it writes to every tree, after
 /// defaults, updates and indexes, and 64 bytes for each of those entries.
@@ -86,6 +86,7 @@ pub struct Transaction {
     pub(crate) commit: Option<CommitInfo>,
     pub(crate) log_details: Bytes,
     pub(crate) seed: u64,
+    key_generator: Option<KeyGenerator>,
     /// Whether the evaluator has checked that the collector cannot delete the runs it adds.
     pub(crate) has_checked_files: bool,
     reserves_reads_if_stale: bool,
@@ -135,6 +136,7 @@ impl Transaction {
     pub fn read_only(snapshot: Snapshot) -> Self {
         Self {
             seed: snapshot.position(),
+            key_generator: None,
             snapshot,
             read_set: None,
             meter: None,
@@ -619,6 +621,18 @@ impl Transaction {
     /// A random number that is the same in every evaluation of one request.
     pub fn get_seed(&self) -> u64 {
         self.seed
+    }
+
+    /// Lets the evaluator generate keys.
+    pub fn set_key_generator(&mut self, generator: &KeyGenerator) {
+        self.key_generator = Some(generator.clone());
+    }
+
+    /// The source of generated keys. Each evaluation of a request gets different ones.
+    pub fn get_key_generator(&self) -> Result<&KeyGenerator> {
+        let create_error =
+            || Error::new(ErrorCode::Internal, "the transaction has no key generator");
+        self.key_generator.as_ref().ok_or_else(create_error)
     }
 
     /// Applies the writes as the next version, in memory only. For tests of higher layers: it

@@ -163,6 +163,10 @@ struct BatchChunk {
 }
 
 impl Chunk for BatchChunk {
+    fn get_max_row_count(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.num_rows() as u64).sum()
+    }
+
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let mut row_number = self.first_row_number;
         let mut batches = self.batches.iter();

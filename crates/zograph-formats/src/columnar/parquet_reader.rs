@@ -221,7 +221,9 @@ impl ChunkReader for ParquetReader {
             }
         }
         let row_groups = start..self.next_row_group;
-        let chunk = ParquetChunk { file: self.file.clone(), row_groups, first_row_number };
+        let row_count = self.row_count - (first_row_number - 1);
+        let chunk =
+            ParquetChunk { file: self.file.clone(), row_groups, first_row_number, row_count };
         Ok((!chunk.row_groups.is_empty()).then(|| Box::new(chunk) as _))
     }
 }
@@ -230,9 +232,14 @@ struct ParquetChunk {
     file: Arc<OpenFile>,
     row_groups: Range<usize>,
     first_row_number: u64,
+    row_count: u64,
 }
 
 impl Chunk for ParquetChunk {
+    fn get_max_row_count(&self) -> u64 {
+        self.row_count
+    }
+
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let mut row_number = self.first_row_number;
         let mut row_groups = self.file.metadata.row_groups()[self.row_groups].iter();

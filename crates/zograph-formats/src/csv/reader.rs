@@ -265,6 +265,10 @@ struct CsvChunk {
 }
 
 impl Chunk for CsvChunk {
+    fn get_max_row_count(&self) -> u64 {
+        self.text.line_count
+    }
+
     fn decode_rows(self: Box<Self>, sink: &mut RowSink<'_>) -> Result<()> {
         let Layout { target, dialect, omitted_positions, .. } = &*self.layout;
         let text = self.text.get_text(&target.locator)?;

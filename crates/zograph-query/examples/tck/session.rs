@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use serde_json::{Map, Value as Json};
-use zograph_commit::{Error, Result, Snapshot, Transaction};
+use zograph_commit::{Error, KeyGenerator, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
 use zograph_query::{Engine, EngineOptions, Limits, Procedure, QueryOutput};
 use zograph_store::{Runtime, Store};
@@ -16,6 +16,7 @@ use zograph_table::TableStore;
 pub(crate) struct Session {
     engine: Engine,
     snapshot: Snapshot,
+    key_generator: KeyGenerator,
     runtime: Runtime,
 }
 
@@ -68,7 +69,8 @@ impl Session {
         let options = EngineOptions { procedures, ..EngineOptions::default() };
         let runtime = Runtime::seeded(1);
         let snapshot = Snapshot::empty(TableStore::new(Store::in_memory(runtime.clone()), 1 << 20));
-        Self { engine: Engine::new(options), snapshot, runtime }
+        let key_generator = KeyGenerator::new(snapshot.tables().store().clone());
+        Self { engine: Engine::new(options), snapshot, key_generator, runtime }
     }
 
     pub(crate) async fn run_statement(
@@ -96,6 +98,7 @@ impl Session {
     ) -> Result<QueryOutput> {
         let statement = self.engine.prepare(text, &self.runtime).await?;
         let mut transaction = Transaction::new(self.snapshot.clone());
+        transaction.set_key_generator(&self.key_generator);
         let mut graph = Graph::open(&mut transaction).await?;
         let output = self
             .engine

@@ -30,7 +30,6 @@ pub(super) struct Writer<'a, 'g> {
     pub(super) row_counts: Vec<usize>,
     /// Rows written with null in a column that is not nullable. A later `SET` can still fill it.
     incomplete_rows: Vec<(Arc<Entity>, Span)>,
-    generated_key_count: i64,
     reservation: Reservation,
     /// Present in a job.
     pub(super) spill: Option<&'a mut Spill>,
@@ -52,7 +51,6 @@ impl<'a, 'g> Writer<'a, 'g> {
             changes: Changes::default(),
             row_counts: Vec::new(),
             incomplete_rows: Vec::new(),
-            generated_key_count: 0,
             reservation: state.memory.create_reservation(),
             spill: None,
         }
@@ -219,22 +217,18 @@ impl<'a, 'g> Writer<'a, 'g> {
                 .await
                 .with_span(element.span)?;
             let table = &self.plan.catalog.tables[table.position];
-            for position in
-                (0..table.key_column_count).filter(|&position| table.is_generated(position))
-            {
-                if values[position].is_null() {
-                    // A random base keeps keys apart across commits and branches with no shared counter.
-                    self.generated_key_count += 1;
-                    values[position] = Stored::Int(
-                        (self.state.seed >> 2).cast_signed() + self.generated_key_count,
-                    );
+            let generated = table.find_generated_column().filter(|&it| values[it].is_null());
+            for position in (0..table.key_column_count).filter(|&it| Some(it) != generated) {
+                let value = std::mem::take(&mut values[position]);
+                values[position] = table.convert_value(position, value).with_span(element.span)?;
+            }
+            let key = match generated {
+                Some(position) => {
+                    self.graph.insert_with_generated_key(table, &mut values, position).await
                 }
-            }
-            for (position, value) in values.iter_mut().enumerate().take(table.key_column_count) {
-                *value =
-                    table.convert_value(position, std::mem::take(value)).with_span(element.span)?;
-            }
-            let key = self.graph.insert_row(table, &values).await.with_span(element.span)?;
+                None => self.graph.insert_row(table, &values).await,
+            };
+            let key = key.with_span(element.span)?;
             let entity = Entity::new(table, key, None);
             self.record_row(&entity, values, element.span)?;
             row[element.slot] = entity.into_value();

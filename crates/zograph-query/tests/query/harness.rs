@@ -2,7 +2,7 @@
 //! batches, and must return the same rows in the same order.
 
 use serde_json::{Map, Value as Json, json};
-use zograph_commit::{Error, Result, Snapshot, Transaction};
+use zograph_commit::{Error, KeyGenerator, Result, Snapshot, Transaction};
 use zograph_graph::Graph;
 use zograph_query::{
     Checkpoint, Engine, EngineOptions, ExecutionMode, Limits, Value, split_statements,
@@ -15,6 +15,7 @@ pub(crate) struct Session {
     /// Its batches are so small that every operator crosses their bounds.
     batch_engine: Engine,
     snapshot: Snapshot,
+    key_generator: KeyGenerator,
     pub(crate) runtime: Runtime,
     pub(crate) limits: Limits,
 }
@@ -36,6 +37,7 @@ impl Session {
         let mut session = Self {
             engine: create_engine(ExecutionMode::Rows),
             batch_engine: create_engine(ExecutionMode::Batches(3)),
+            key_generator: KeyGenerator::new(snapshot.tables().store().clone()),
             snapshot,
             runtime,
             limits: Limits::READ,
@@ -80,6 +82,7 @@ impl Session {
     ) -> Result<(Vec<Vec<Json>>, Option<Transaction>)> {
         let statement = engine.prepare(text, &self.runtime).await?;
         let mut transaction = Transaction::new(self.snapshot.clone());
+        transaction.set_key_generator(&self.key_generator);
         let mut graph = Graph::open(&mut transaction).await?;
         let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let parameters = parameters.as_object().unwrap().into();

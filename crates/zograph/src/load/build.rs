@@ -15,6 +15,7 @@ use zograph_graph::{Direction, TableId, TableSchema, create_row_error};
 use zograph_table::{Run, RunWriter, TreeId};
 
 use super::context::{LoadContext, SegmentSet, Sorter, create_spill_error};
+use super::generated_keys::COLLISION_REASON;
 use super::ingest::TableInput;
 use super::merge::{RangeWorker, write_record, write_run};
 use super::partial::{ColumnMask, Omissions, check_new_row, fill_omitted_columns};
@@ -72,6 +73,14 @@ impl TableOutput {
                 .collect(),
             summary: self.summary.lock().clone(),
             omissions: self.omissions.clone(),
+        }
+    }
+
+    /// Fails if `record` of the primary tree, whose key another row has, has a generated key.
+    fn check_key_collision(&self, record: Record<'_>) -> Result<()> {
+        match self.omissions.generated_keys.contains_key(&self.table, record.key)? {
+            true => Err(self.reject_record(ErrorCode::Conflict, record, COLLISION_REASON)),
+            false => Ok(()),
         }
     }
 
@@ -169,7 +178,7 @@ async fn write_order(
         && match mode {
             TableMode::Load(LoadMode::Insert) | TableMode::AddMissing => true,
             TableMode::Load(LoadMode::Replace) => false,
-            _ => !table.indexes.is_empty(),
+            _ => !table.indexes.is_empty() || !output.omissions.generated_keys.is_empty(),
         };
     let tree = table.get_tree(direction);
     let existing = (needs_existing_rows || !output.omissions.is_empty())
@@ -353,6 +362,9 @@ impl RangeWorker for RowWorker {
         }
         let output = &*self.output;
         if self.direction == Direction::Outgoing {
+            if existing.is_some() {
+                output.check_key_collision(record)?;
+            }
             if existing.is_some() && output.mode == TableMode::Load(LoadMode::Insert) {
                 let reason = "already exists; pass --mode upsert to overwrite it";
                 return Err(output.reject_record(ErrorCode::Conflict, record, reason));
@@ -373,6 +385,9 @@ impl RangeWorker for RowWorker {
     }
 
     fn resolve_duplicate(&self, first: Record<'_>, second: Record<'_>) -> Result<bool> {
+        if self.direction == Direction::Outgoing {
+            self.output.check_key_collision(second)?;
+        }
         match self.on_duplicate {
             // The primary order has the same duplicates, and reports them.
             DuplicatePolicy::Error if self.direction == Direction::Outgoing => {

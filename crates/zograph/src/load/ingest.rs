@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use zograph_commit::Result;
+use zograph_commit::{KeyGenerator, Result};
 use zograph_formats::{Chunk, Input, InputDigest, InputReader};
 use zograph_graph::{Direction, TableId, TableSchema, Value};
 use zograph_store::boxed_future;
 
 use super::context::{LoadContext, SegmentSet, Sorter, encode_origin};
+use super::generated_keys::{ChunkKeys, create_input_schema};
 use super::partial::{ColumnMask, Omissions};
 use super::plan::TableMode;
 use super::sort::{Record, RecordBuffer};
@@ -128,7 +129,8 @@ impl InputCursor {
     fn read_chunk(mut self) -> Result<Option<(PendingChunk, Self)>> {
         let context = &self.context;
         if let Some(input) = self.unopened.take() {
-            let (table, memory) = (self.table.table.clone(), context.decode_memory.clone());
+            let table = create_input_schema(self.table.table.clone());
+            let memory = context.decode_memory.clone();
             // Without rows to update, a file that lacks a required column fails at its header.
             let is_update = self.table.mode == TableMode::Update
                 && !context.base.get_layers(table.get_primary_tree()).is_empty();
@@ -160,6 +162,7 @@ pub(super) async fn sort_inputs(
     context: &Arc<LoadContext>,
     inputs: Vec<(String, Input)>,
     mode: TableMode,
+    key_generator: &KeyGenerator,
 ) -> Result<(Vec<Arc<TableInput>>, Vec<InputDigest>)> {
     let total_bytes = inputs.iter().map(|(_, input)| input.measure_file()).sum();
     context.progress.start_phase("reading", total_bytes);
@@ -184,15 +187,21 @@ pub(super) async fn sort_inputs(
     }
     let thread_count = context.budget.thread_count;
     let (task_context, pool) = (context.clone(), Arc::<BufferPool>::default());
-    let start_sort = move |chunk: Result<PendingChunk>| {
+    let reserve_keys = |chunk: PendingChunk| async move {
+        let (row_count, table) = (chunk.0.get_max_row_count(), &chunk.2.table);
+        let keys = ChunkKeys::reserve_keys(key_generator, &context.base, table, row_count).await?;
+        Ok((chunk, keys))
+    };
+    let start_sort = move |chunk: Result<(PendingChunk, ChunkKeys)>| {
         let (context, pool) = (task_context.clone(), pool.clone());
         task_context.get_runtime().spawn(async move {
-            let chunk = chunk?;
-            context.run_on_thread(move || sort_chunk(chunk, &pool)).await
+            let (chunk, keys) = chunk?;
+            context.run_on_thread(move || sort_chunk(chunk, keys, &pool)).await
         })
     };
     // Results are taken in order, so that the error of an input is always its first.
-    let chunks = stream::iter(streams).flatten_unordered(thread_count.div_ceil(2));
+    let chunks =
+        stream::iter(streams).flatten_unordered(thread_count.div_ceil(2)).and_then(reserve_keys);
     chunks.map(start_sort).buffered(thread_count + 2).boxed().try_collect::<()>().await?;
     let digests = digests.lock().values().copied().collect();
     Ok((tables.into_values().collect(), digests))
@@ -202,15 +211,23 @@ pub(super) async fn sort_inputs(
 /// buffers for each chunk would cost a page fault for every 4 KiB of rows.
 type BufferPool = Mutex<Vec<[RecordBuffer; 2]>>;
 
-fn sort_chunk((chunk, input_index, table): PendingChunk, pool: &BufferPool) -> Result<()> {
+fn sort_chunk(
+    (chunk, input_index, table): PendingChunk,
+    mut keys: ChunkKeys,
+    pool: &BufferPool,
+) -> Result<()> {
     let (mut sorter, mut buffers) = (RowSorter::new(&table), pool.lock().pop().unwrap_or_default());
     sorter.swap_buffers(&mut buffers);
     let mut omissions = Omissions::default();
     chunk.decode_rows(&mut |number, row, omitted_positions| {
-        let kept_positions = (table.mode == TableMode::Update).then_some(omitted_positions);
+        let row = keys.complete_row(row)?;
+        let start = omitted_positions.partition_point(|&it| it < table.table.key_column_count);
+        let kept_positions =
+            (table.mode == TableMode::Update).then_some(&omitted_positions[start..]);
         omissions.add_row(kept_positions.unwrap_or_default());
         sorter.push_row(row, kept_positions, encode_origin(input_index, number))
     })?;
+    omissions.generated_keys = keys.into_generated_keys();
     table.omissions.lock().add_rows(&omissions);
     sorter.flush_rows()?;
     sorter.swap_buffers(&mut buffers);

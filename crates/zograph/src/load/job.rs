@@ -233,7 +233,9 @@ impl LoadWrite {
         let context = LoadContext::create(base, job.namer().clone(), resources, progress).await?;
         let (mut plan, input_digests) = match content {
             OpenContent::Tables(inputs, options) => {
-                let (tables, digests) = sort_inputs(&context, inputs, options.into()).await?;
+                let generator = self.database.node().get_key_generator();
+                let (tables, digests) =
+                    sort_inputs(&context, inputs, options.into(), generator).await?;
                 let mut plan = build_plan(&context, tables, options).await?;
                 let mut cascade = Cascade::new(&context);
                 cascade.delete_rows_of_replaced_nodes(&plan).await?;

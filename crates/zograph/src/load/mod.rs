@@ -6,6 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `ingest`, `scip` | Turn inputs into sorted segments |
+//! | `generated_keys` | Generates the `_id` of each row that has none |
 //! | `build` | Writes the runs and checks them against the base snapshot |
 //! | `partial` | Takes the columns that a row omits from the existing row |
 //! | `cascade` | Adds the deletion of the rows whose owners the load removes |
@@ -25,6 +26,7 @@ mod cascade;
 mod context;
 mod export;
 mod file_changes;
+mod generated_keys;
 mod import_log;
 mod ingest;
 mod inline;

@@ -9,6 +9,8 @@ use zograph_commit::{ErrorCode, Result};
 use zograph_graph::{Direction, Row, TableSchema, Value, create_row_error};
 use zograph_table::Run;
 
+use super::generated_keys::GeneratedKeys;
+
 /// Set in the length of a mask if the row gives a column its default, as an omission would.
 const EXPLICIT_DEFAULT_FLAG: u8 = 0x80;
 
@@ -58,6 +60,8 @@ pub(super) struct Omissions {
     omission_counts: Vec<u64>,
     /// The mask of each key for which [`Self::infer_omission`] is wrong.
     pub(super) exceptions: Option<Run>,
+    /// The keys of the rows that omit the generated column, which the other fields do not count.
+    pub(super) generated_keys: GeneratedKeys,
 }
 
 impl Omissions {
@@ -68,6 +72,7 @@ impl Omissions {
 
     pub(super) fn add_rows(&mut self, other: &Self) {
         self.row_count += other.row_count;
+        self.generated_keys.add_keys(&other.generated_keys);
         other.omission_counts.iter().enumerate().for_each(|(at, &count)| self.add_count(at, count));
     }
 

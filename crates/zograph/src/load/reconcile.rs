@@ -149,6 +149,7 @@ impl<'a> Reconciler<'a> {
     /// Returns whether a concurrent write to a loaded key matters.
     fn depends_on_loaded_keys(&self, table: &TablePlan) -> bool {
         match table.mode {
+            _ if !table.omissions.generated_keys.is_empty() => !table.is_replaced(),
             TableMode::Update => self.keeps_columns(table) || !table.schema.indexes.is_empty(),
             TableMode::Load(LoadMode::Insert)
             | TableMode::Imported
@@ -283,6 +284,12 @@ impl<'a> Reconciler<'a> {
         for ((change, rows), mask) in changes.into_iter().zip(planned_rows).zip(masks) {
             let Entry { key, value, .. } = change;
             match rows {
+                (Some(_), _)
+                    if value.is_some()
+                        && table.omissions.generated_keys.contains_key(schema, &key)? =>
+                {
+                    return Err(create_concurrent_write_error(schema, &key));
+                }
                 (Some(Some(loaded_value)), patched_value) if keeps_columns => {
                     let (mask, current) = (mask.flatten(), value.as_deref());
                     let mask = mask.as_deref().map(ColumnMask);
@@ -319,8 +326,7 @@ impl<'a> Reconciler<'a> {
                         continue;
                     }
                     if is_exclusive && (value.is_some() || is_patched) {
-                        let reason = "was written by another commit during the load";
-                        return Err(create_row_error(ErrorCode::Conflict, schema, &key, reason));
+                        return Err(create_concurrent_write_error(schema, &key));
                     }
                     self.patch_indexes(schema, &key, value.as_deref(), loaded_value.as_deref())?;
                 }
@@ -623,6 +629,11 @@ impl<'a> Reconciler<'a> {
         }
         Ok(())
     }
+}
+
+fn create_concurrent_write_error(table: &TableSchema, key: &[u8]) -> Error {
+    let reason = "was written by another commit during the load";
+    create_row_error(ErrorCode::Conflict, table, key, reason)
 }
 
 fn list_keys(entries: &[Entry]) -> Vec<&[u8]> {

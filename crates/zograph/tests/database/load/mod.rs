@@ -2,6 +2,7 @@
 
 mod concurrency;
 pub(crate) mod fixture;
+mod generated_keys;
 mod interruptions;
 mod large_exports;
 mod modes;

@@ -1,0 +1,194 @@
+//! Integers below 2^53 that are unique in the database, on all of its branches.
+//!
+//! A process reserves ranges by compare-and-swap of one counter object. No range starts below a
+//! minimum that grows with the clock, so a counter that was lost or restored does not return to
+//! keys that are in use. See `journal/generated-keys.md`.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use zograph_store::{ETag, Store, StoreError, Task, compute_backoff, decode_object, encode_object};
+
+use crate::{Error, ErrorCode, Result};
+
+/// Holds the end of the last reserved range.
+const COUNTER_KEY: &str = "key-counter";
+
+/// A JSON parser that uses floats returns every integer below this exactly.
+const KEY_LIMIT: u64 = 1 << 53;
+
+/// 2026-01-01. Keys then have at most 15 digits, which spreadsheets keep, until 2057.
+const CLOCK_ORIGIN_MS: u64 = 1_767_225_600_000;
+const KEYS_PER_MILLISECOND: u64 = 1_000;
+/// Whatever a clock reads, it leaves the small keys to users, and half of all keys to the counter.
+const CLOCK_KEYS: Range<u64> = 1 << 40..KEY_LIMIT / 2;
+
+/// The ranges of a process double in length, from the first of these to the second.
+const MIN_RANGE_LENGTH: u64 = 1 << 14;
+const MAX_RANGE_LENGTH: u64 = 1 << 22;
+
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+/// A reservation runs in its own task, since the evaluation that starts it can be suspended.
+type Reservation = Shared<Task<Result<Range<u64>>>>;
+
+/// The keys that one process has reserved. Clones share them.
+#[derive(Clone)]
+pub struct KeyGenerator(Arc<Mutex<ReservedKeys>>);
+
+struct ReservedKeys {
+    store: Store,
+    unused: Range<u64>,
+    /// The initial length of `unused`.
+    range_length: u64,
+    next_range: Option<Reservation>,
+}
+
+impl KeyGenerator {
+    /// Creates a generator, which makes no request until a key is needed.
+    pub fn new(store: Store) -> Self {
+        let keys = ReservedKeys { store, unused: 0..0, range_length: 0, next_range: None };
+        Self(Arc::new(Mutex::new(keys)))
+    }
+
+    /// Returns at least one and at most `max_count` consecutive keys that no other call returns,
+    /// in any process. It waits for the store only if the process has no reserved key left.
+    pub async fn generate_keys(&self, max_count: u64) -> Result<Range<i64>> {
+        loop {
+            let result = self.0.lock().take_keys(max_count.max(1));
+            match result {
+                Ok(keys) => return Ok(keys.start.cast_signed()..keys.end.cast_signed()),
+                Err(reservation) => _ = reservation.await?,
+            }
+        }
+    }
+}
+
+impl ReservedKeys {
+    /// Returns up to `max_count` keys, or the reservation to wait for. The next reservation starts
+    /// when half of a range is used.
+    fn take_keys(&mut self, max_count: u64) -> Result<Range<u64>, Reservation> {
+        if self.unused.is_empty() {
+            let reservation = self.start_reservation(max_count).clone();
+            let result = reservation.clone().now_or_never().ok_or(reservation)?;
+            self.next_range = None;
+            // The error may be that of an outage which has ended since.
+            self.unused = result.map_err(|_| self.start_reservation(max_count).clone())?;
+            self.range_length = self.unused.end - self.unused.start;
+        }
+        let start = self.unused.start;
+        self.unused.start += max_count.min(self.unused.end - start);
+        if self.unused.end - self.unused.start < self.range_length / 2 {
+            self.start_reservation(0);
+        }
+        Ok(start..self.unused.start)
+    }
+
+    /// Starts the reservation of the next range, unless it has been started.
+    fn start_reservation(&mut self, requested_count: u64) -> &Reservation {
+        self.next_range.get_or_insert_with(|| {
+            let length = self.range_length.max(requested_count).saturating_mul(2);
+            let length = length.clamp(MIN_RANGE_LENGTH, MAX_RANGE_LENGTH);
+            let reservation = reserve_range(self.store.clone(), self.unused.end, length);
+            self.store.runtime().spawn(reservation).shared()
+        })
+    }
+}
+
+fn convert_time_to_key(time_ms: u64) -> u64 {
+    let key = time_ms.saturating_sub(CLOCK_ORIGIN_MS).saturating_mul(KEYS_PER_MILLISECOND);
+    key.clamp(CLOCK_KEYS.start, CLOCK_KEYS.end)
+}
+
+async fn reserve_range(store: Store, min_key: u64, length: u64) -> Result<Range<u64>> {
+    let advance = |counter: u64| {
+        let clock_key = convert_time_to_key(store.runtime().read_wall_clock_ms());
+        counter.max(min_key).max(clock_key).saturating_add(length)
+    };
+    let end = update_counter(&store, advance).await?;
+    if end > KEY_LIMIT {
+        let message = format!("object {COUNTER_KEY} has reached 2^53, the limit of generated keys");
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(end - length..end)
+}
+
+/// Raises the counter of `destination` to that of `source`. It then exceeds the generated keys of
+/// every head of `source` that was read before this call.
+pub(crate) async fn copy_key_counter(source: &Store, destination: &Store) -> Result<()> {
+    let (source_counter, _) = read_counter(source).await?;
+    if source_counter > 0 {
+        update_counter(destination, |counter| counter.max(source_counter)).await?;
+    }
+    Ok(())
+}
+
+/// A missing or damaged counter has the value 0.
+async fn read_counter(store: &Store) -> Result<(u64, Option<ETag>)> {
+    let object = match store.get(COUNTER_KEY).await {
+        Err(StoreError::NotFound { .. }) => return Ok((0, None)),
+        object => object?,
+    };
+    match decode_object(COUNTER_KEY, &object.bytes) {
+        Err(error @ StoreError::Damaged { .. }) => {
+            tracing::warn!(%error, "generated keys continue from the clock");
+            Ok((0, Some(object.etag)))
+        }
+        counter => Ok((counter?, Some(object.etag))),
+    }
+}
+
+/// Replaces the counter with `update(counter)`, and returns that value.
+///
+/// A swap with an unknown outcome counts as failed, even if the counter then has its value: another
+/// process may have written the same one.
+async fn update_counter(store: &Store, update: impl Fn(u64) -> u64) -> Result<u64> {
+    let (deadline, mut retry_index) = (Instant::now() + UPDATE_TIMEOUT, 0);
+    loop {
+        let (counter, etag) = read_counter(store).await?;
+        let updated = update(counter);
+        if updated == counter {
+            return Ok(counter);
+        }
+        let outcome = store.swap(COUNTER_KEY, encode_object(&updated), etag.as_ref()).await;
+        let error = match outcome.check_definite() {
+            Ok(true) => return Ok(updated),
+            Ok(false) => StoreError::unavailable(format!("it rejects every swap of {COUNTER_KEY}")),
+            Err(error @ StoreError::Denied { .. }) => return Err(error.into()),
+            Err(error) => error,
+        };
+        if Instant::now() >= deadline {
+            return Err(error.into());
+        }
+        sleep(compute_backoff(store.runtime(), retry_index, MIN_BACKOFF, MAX_BACKOFF)).await;
+        retry_index += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zograph_store::Runtime;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn exhausted_counter_fails_until_it_is_deleted() {
+        let store = Store::in_memory(Runtime::seeded(1));
+        let counter = encode_object(&(KEY_LIMIT - MIN_RANGE_LENGTH));
+        store.put_once(COUNTER_KEY, counter).await.unwrap();
+        let generator = KeyGenerator::new(store.clone());
+        generator.generate_keys(1).await.unwrap();
+        assert_eq!(generator.generate_keys(u64::MAX).await.unwrap().end, 1 << 53);
+        let generator = KeyGenerator::new(store.clone());
+        assert_eq!(generator.generate_keys(1).await.unwrap_err().code, ErrorCode::LimitExceeded);
+        store.delete(vec![COUNTER_KEY.to_owned()]).await.unwrap();
+        assert!(generator.generate_keys(1).await.unwrap().end < 10_i64.pow(15));
+    }
+}

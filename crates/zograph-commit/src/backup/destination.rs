@@ -7,7 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 
 use super::cut::Cut;
-use super::{Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal};
+use super::{
+    Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal, create_replaced_error,
+};
 use crate::collection::Roots;
 use crate::format::{CheckpointRef, StoredHead};
 use crate::identity::publication::{hash_content, read_optional_object};
@@ -69,10 +71,7 @@ impl Backup {
                 "holds another database, which was created during this backup, and may have some \
                  of this backup's branches",
             )),
-            _ if reserved_id != Some(self.copy_id) => Err(create_refusal(
-                "was emptied or replaced during this backup, and may have some of this backup's \
-                 objects",
-            )),
+            _ if reserved_id != Some(self.copy_id) => Err(create_replaced_error()),
             _ => Ok(()),
         }
     }

@@ -9,6 +9,7 @@
 //!
 //! See `journal/backup.md`.
 
+mod attempt_marker;
 mod copier;
 mod cut;
 mod destination;
@@ -39,6 +40,7 @@ use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, TOKENS_KEY, generate_write_id, reserve_database_id,
 };
+use attempt_marker::{AttemptMarker, check_published_state, delete_attempt_markers};
 use copier::Copier;
 use cut::Cut;
 
@@ -119,6 +121,12 @@ fn create_refusal(reason: &str) -> Error {
 
 fn create_written_error() -> Error {
     create_refusal("has been written to since its last backup, and is now a database of its own")
+}
+
+fn create_replaced_error() -> Error {
+    create_refusal(
+        "was emptied or replaced during this backup, and may have some of this backup's objects",
+    )
 }
 
 fn is_transient(error: &Error) -> bool {
@@ -213,7 +221,11 @@ impl Backup {
             }
         };
         let result = self.clean_up(&published).await;
-        let result = match self.check_destination_id().await {
+        let check_destination = async {
+            self.check_destination_id().await?;
+            check_published_state(&self.destination, published.state).await
+        };
+        let result = match check_destination.await {
             Err(error) if error.code == ErrorCode::Conflict => return Err(error),
             check => result.and_then(|object_count| check.map(|()| object_count)),
         };
@@ -374,6 +386,7 @@ impl Backup {
             scanned_names.extend((is_replaced || scans_all).then(|| name.clone()));
         }
 
+        let marker = AttemptMarker::put_marker(&self.destination, state).await?;
         self.copier.forget_listings();
         let start_copy = |name: String| {
             // Nothing can write to a destination before its first backup is complete.
@@ -407,11 +420,13 @@ impl Backup {
         if let Some(job) = job {
             job.publish_phase(PUBLICATION_PHASE, JOB_TIMEOUT).await?;
         }
+        marker.check_before_publication(&self.destination, state).await?;
         self.may_have_published.store(true, Relaxed);
         let tokens_hash = tokens_hash.or(previous_tokens_hash);
         let state =
             publication::publish(&self.destination, state, replacements, tokens_hash).await?;
         self.check_destination_id().await?;
+        marker.check_after_publication(&self.destination, state).await?;
         // A change of the tokens needs no swap of the state, and keeps them from being replaced.
         if tokens_hash != previous_tokens_hash && self.read_tokens_hash().await? != tokens_hash {
             publication::check_state(&self.destination, Some(state)).await?;
@@ -431,6 +446,7 @@ impl Backup {
     /// Returns the number of expired objects.
     async fn clean_up(&self, published: &Published) -> Result<u64> {
         delete_stale_declarations(&self.destination).await?;
+        delete_attempt_markers(&self.destination, published.state).await?;
         let object_count = self.delete_expired_objects(published).await?;
         let (old_hash, bytes) = (published.last_backup_hash, encode_object(&published.state));
         Replacement { key: LAST_BACKUP_KEY.to_owned(), old_hash, bytes }

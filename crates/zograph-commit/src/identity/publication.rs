@@ -40,9 +40,9 @@ const MAX_SWAP_TRIES: u32 = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
     /// Counts the backups.
-    generation: u64,
+    pub(crate) generation: u64,
     /// Distinguishes the backups that attempted this generation.
-    nonce: u64,
+    pub(crate) nonce: u64,
     pub(crate) phase: Phase,
     /// The hash of the tokens that this or an earlier backup has written.
     pub(crate) tokens_hash: Option<u128>,

@@ -251,25 +251,37 @@ async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
     }
 }
 
-/// A known issue: the snapshot has the ID and the state that the backup expects.
+/// The snapshot has the ID and the state that the backup expects.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a successful backup is damaged")]
 async fn backup_fails_if_its_destination_is_replaced_by_its_own_snapshot() {
+    let mut unnoticed_counts = Vec::new();
     for request_count in 1.. {
         let (source, _writer, destination) = create_outdated_backup(1).await;
         let snapshot = destination.clone_store().await;
         let (process, connection) = (source.start_process(), destination.start_process());
         let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
         if !connection.pause_during(request_count, &mut backup).await {
+            // The backup is over after its last request.
+            assert_eq!(unnoticed_counts, [request_count - 1]);
             break;
         }
         delete_all_objects(&destination).await;
         snapshot.copy_objects_to(&destination).await;
+        let read_state = async || destination.objects.get("backup/state").await.unwrap().bytes;
+        let old_state = read_state().await;
         connection.resume();
-        if backup.await.is_ok() {
-            let problems = destination.start_process().verify_all().await.problems;
-            assert!(problems.is_empty(), "a successful backup is damaged: {problems:?}");
+        if backup.await.is_err() {
+            // The next backup repairs the copy, unless it has lost the parts of a publication.
+            if let Err(error) = run_backup(&process, &connection, Default::default()).await {
+                assert!(error.message.starts_with("object backup/0"), "{error}");
+                continue;
+            }
+        } else if read_state().await == old_state {
+            unnoticed_counts.push(request_count);
         }
+        let problems = destination.start_process().verify_all().await.problems;
+        assert!(problems.is_empty(), "a successful backup is damaged: {problems:?}");
+        assert!(destination.list_keys("backup-attempts/").is_empty());
     }
 }
 

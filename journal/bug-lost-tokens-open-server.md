@@ -12,11 +12,22 @@ existing databases. In a backup, the hash of the tokens in `backup/state` is the
 
 **Cost.** One new object, which earlier releases ignore. Each read of the tokens is two concurrent gets instead of one.
 
-**Limits.** After a loss of both objects, the store has the same bytes as one that never had a token. A third object would
-move that limit, not remove it. Only the head of `main` cannot be lost unnoticed, and its layout has no room for a flag;
-a record in its log would make every server without tokens load `main` before its first answer. Neither was built.
+**The loss of both objects** left the bytes of a store that never had a token. Only `main` cannot be lost unnoticed.
+
+| Option | Result |
+|---|---|
+| A third object | Moves the limit, but does not remove it |
+| A flag in the head of `main` | One get to read, but it changes the layout of heads and checkpoints |
+| A settings row of `main`, read with every poll | Every server without tokens would replay all commits of `main`, and answer 503 if that took over 5 s |
+| The same row, read only after a gap in the polling | Chosen |
+
+The row is written after the list and before the marker, whose body says that the row exists. So a server with tokens never loads `main` for it.
+A server that finds the empty marker of 0.2.0 adds the row, except in a backup, which that write would detach.
+
+**Limits.** A loopback server without tokens loads `main` when it starts and after an idle minute. One that is polling stays open until
+it next idles or restarts, if the first token is created elsewhere and both objects are lost between two of its polls.
 
 **Tests.** `revocation::lost_tokens_are_damage_also_if_an_earlier_release_created_them`,
 `revocation::verification_reports_damaged_and_lost_tokens`, `revocation::backup_that_has_lost_its_tokens_is_not_open`.
 
-**Expected to fail.** `test_loss_of_tokens_and_their_marker_does_not_open_server` shows what remains.
+`test_loss_of_tokens_and_their_marker_does_not_open_server` checks the loss of both objects on real processes.

@@ -1,26 +1,49 @@
-//! The object that holds the server's tokens, and the marker that proves a loss of it.
+//! The object that holds the server's tokens, and the records that prove a loss of it.
 //!
 //! A loopback server is open while the database has never had a token, so a missing object must not
-//! be taken for that.
+//! be taken for that. The first token is followed by two records: a row of `main`, which cannot be
+//! lost unnoticed, and then a marker object, which is cheap to poll.
 
-use zograph_store::{Object, StoreError, boxed_future, encode_object, read_format_version};
-
-use crate::identity::publication::{
-    PendingObjects, complete_publication, read_optional_object, read_publication, read_state,
+use zograph_store::{
+    Object, StoreError, boxed_future, decode_object, encode_object, read_format_version,
 };
-use crate::{Node, Result};
+
+use crate::format::SETTING_TREE;
+use crate::identity::publication::{
+    Completion, PendingObjects, complete_publication, read_optional_object, read_publication,
+    read_state,
+};
+use crate::operations::{HAS_TOKENS_KEY, MaintenanceOperation, Request};
+use crate::{ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
 /// The server's list of tokens. A copy without it would be open to every local user.
 pub const TOKENS_KEY: &str = "access/tokens";
 
-/// Written after the first tokens. It is outside `access/`, so a loss of that prefix leaves it.
+/// It is outside `access/`, so a loss of that prefix leaves it. Its body is `true`, or empty if
+/// release 0.2.0 wrote it, which added no row to `main`.
 const MARKER_KEY: &str = "has-tokens";
 
 impl Node {
     /// Returns the object `access/tokens`, or `None` if the database has never had a token, and whether
-    /// the marker is known to exist. If the object is lost or fails its checksum, the error is `Damaged`.
+    /// [`record_tokens`](Self::record_tokens) is known to have completed. If the object is lost or
+    /// fails its checksum, the error is `Damaged`.
     #[boxed_future]
     pub async fn read_tokens_object(&self) -> Result<(Option<Object>, bool)> {
+        match self.poll_tokens_object().await? {
+            (None, _) if self.has_tokens_row().await? => self.fetch_tokens_object(true).await,
+            result => Ok(result),
+        }
+    }
+
+    /// Like [`read_tokens_object`](Self::read_tokens_object), but it does not load `main`, so it
+    /// returns `None` if both the object and the marker are lost.
+    #[boxed_future]
+    pub async fn poll_tokens_object(&self) -> Result<(Option<Object>, bool)> {
+        self.fetch_tokens_object(false).await
+    }
+
+    #[boxed_future]
+    async fn fetch_tokens_object(&self, must_exist: bool) -> Result<(Option<Object>, bool)> {
         let store = self.store();
         let read_object = |pending: PendingObjects| async move {
             let stored = read_optional_object(store, TOKENS_KEY).await;
@@ -32,8 +55,12 @@ impl Node {
         let pending = copy_status.get_pending_objects();
         let (object, marker) =
             futures::join!(read_object(pending), read_optional_object(store, MARKER_KEY));
-        let (mut object, has_marker) = (object?, matches!(marker, Ok(Some(_))));
-        if object.is_none() && (marker?.is_some() || self.has_backed_up_tokens().await?) {
+        let is_recorded =
+            matches!(&marker, Ok(Some(it)) if decode_object(MARKER_KEY, &it.bytes) == Ok(true));
+        let mut object = object?;
+        if object.is_none()
+            && (must_exist || marker?.is_some() || self.has_backed_up_tokens().await?)
+        {
             let (_, pending) = read_publication(store).await?;
             // The first token may have been created between the reads.
             let reason = "it is missing, although the database has had tokens; copy it from a \
@@ -42,12 +69,32 @@ impl Node {
                 Some(read_object(pending).await?.ok_or(StoreError::damaged(TOKENS_KEY, reason))?);
         }
         object.as_ref().map(|object| read_format_version(TOKENS_KEY, &object.bytes)).transpose()?;
-        Ok((object, has_marker))
+        Ok((object, is_recorded))
     }
 
-    /// Records that `access/tokens` exists.
-    pub async fn store_token_marker(&self) -> Result<()> {
-        Ok(self.store().put_immutable(MARKER_KEY, encode_object(&())).await?)
+    #[boxed_future]
+    async fn has_tokens_row(&self) -> Result<bool> {
+        let read_row = |snapshot: Snapshot| async move {
+            Ok(snapshot.get_row(SETTING_TREE, &HAS_TOKENS_KEY).await?.unwrap_or(false))
+        };
+        match self.get_branch(MAIN_BRANCH)?.read_system_trees(read_row).await {
+            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
+            result => result,
+        }
+    }
+
+    /// Records that `access/tokens` exists. This is a write to `main`, but it adds no version.
+    #[boxed_future]
+    pub async fn record_tokens(&self) -> Result<()> {
+        let request = Request::Maintenance(MaintenanceOperation::RecordTokens);
+        self.get_branch(MAIN_BRANCH)?.submit(request).await?;
+        Ok(self.store().put_immutable(MARKER_KEY, encode_object(&true)).await?)
+    }
+
+    /// Whether a write could turn a backup into a database of its own.
+    pub fn may_be_unwritten_backup(&self) -> bool {
+        self.may_be_copy()
+            && self.context.identity.copy_status.get_completion() != Completion::Final
     }
 
     /// Stores the tokens of a killed backup, which readers take from its parts. It must precede a

@@ -170,7 +170,10 @@ impl Service {
             Usage { request_count: limits.max_request_count, bytes: limits.max_buffered_bytes };
         let admission = Admission::new(capacity, database.node().tables().memory().clone());
         let state = State {
-            authenticator: Authenticator::new(database.node().clone()),
+            authenticator: Authenticator::new(
+                database.node().clone(),
+                anonymous_access == AnonymousAccess::Local,
+            ),
             database,
             slow_log: SlowLog::new(limits.slow_request_duration),
             limits,

@@ -16,6 +16,7 @@ use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
 pub(crate) const DELETION_FENCE_KEY: Bytes = Bytes::from_static(b"deletion-fence");
+pub(crate) const HAS_TOKENS_KEY: Bytes = Bytes::from_static(b"has-tokens");
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MaintenanceOperation {
@@ -36,6 +37,8 @@ pub(crate) enum MaintenanceOperation {
     SetRetention(Option<Duration>),
     RaiseDeletionFence,
     SetErasedPosition(u64),
+    /// Records in `main` that the database has had a token.
+    RecordTokens,
 }
 
 /// What protects the output files of a rewrite from the collector.
@@ -90,6 +93,7 @@ impl MaintenanceOperation {
                 let fence = transaction.snapshot().position() + 1;
                 transaction.put(SETTING_TREE, DELETION_FENCE_KEY, encode_row(&fence));
             }
+            Self::RecordTokens => transaction.put(SETTING_TREE, HAS_TOKENS_KEY, encode_row(&true)),
         }
         Ok(Bytes::new())
     }

@@ -15,7 +15,9 @@ pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 pub(crate) use job_status::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, SINGLE_BRANCH_SUFFIX};
 pub(crate) use jobs::{JobOperation, encode_first_job_key, encode_write_id_key};
-pub(crate) use maintenance::{DELETION_FENCE_KEY, MaintenanceOperation, RewriteWriter};
+pub(crate) use maintenance::{
+    DELETION_FENCE_KEY, HAS_TOKENS_KEY, MaintenanceOperation, RewriteWriter,
+};
 pub(crate) use pins::PinOperation;
 pub(crate) use request::{Attempt, Request, check_length};
 pub use request::{

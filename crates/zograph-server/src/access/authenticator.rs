@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use zograph_commit::{Error, ErrorCode, Node, Result};
 
 use super::Principal;
@@ -19,8 +19,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the store requests that unknown secrets cause.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(250);
-/// A longer put of the marker would let the copy expire. The next background read repeats it.
-const MARKER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What gives a request its rights.
 #[derive(Clone)]
@@ -50,6 +48,10 @@ pub(crate) fn build_missing_token_error(reason: &str) -> Error {
 /// Maps bearer secrets to principals.
 pub(crate) struct Authenticator {
     node: Node,
+    /// Whether the absence of tokens gives a request any right.
+    is_open_without_tokens: bool,
+    /// Locked while a background task records the tokens in `main`.
+    recording_lock: Arc<tokio::sync::Mutex<()>>,
     cache: Mutex<Cache>,
     /// The start time and the result of the last read. Locked during a read.
     last_read: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
@@ -63,12 +65,14 @@ struct Cache {
     tokens: StoredTokens,
     /// When the read that returned `principals` started.
     read_time: Option<Instant>,
+    /// When that read ended.
+    read_end_time: Option<Instant>,
     /// The time of the last request, while the background task runs.
     request_time: Option<Instant>,
     /// Whether the database has had a token. Revoking the last one does not open it again.
     has_seen_token: bool,
-    /// Whether the last read found tokens without their marker, as earlier releases store them.
-    needs_marker: bool,
+    /// Whether the last read found tokens that `main` does not record, as earlier releases store them.
+    needs_recording: bool,
 }
 
 impl Cache {
@@ -78,8 +82,9 @@ impl Cache {
 }
 
 impl Authenticator {
-    pub(crate) fn new(node: Node) -> Arc<Self> {
-        Arc::new(Self { node, cache: Mutex::default(), last_read: Default::default() })
+    pub(crate) fn new(node: Node, is_open_without_tokens: bool) -> Arc<Self> {
+        let (recording_lock, cache, last_read) = Default::default();
+        Arc::new(Self { node, is_open_without_tokens, recording_lock, cache, last_read })
     }
 
     /// Returns the holder of `secret`. A token is valid as soon as its creation has returned.
@@ -149,12 +154,21 @@ impl Authenticator {
         self.cache.lock().has_seen_token = true;
     }
 
-    /// Reads the tokens, so that no request waits for them, and stores their marker if it is missing.
+    /// Reads the tokens, so that no request waits for them, and starts to record them if necessary.
     pub(crate) async fn load_tokens(&self) -> Result<()> {
         self.refresh_cache(Instant::now()).await?;
-        if self.cache.lock().needs_marker {
-            // A store that refuses puts must still serve reads.
-            _ = timeout(MARKER_TIMEOUT, self.node.store_token_marker()).await;
+        if self.cache.lock().needs_recording
+            && !self.node.may_be_unwritten_backup()
+            && let Ok(guard) = self.recording_lock.clone().try_lock_owned()
+        {
+            let node = self.node.clone();
+            // A store that refuses puts must still serve reads. The next call repeats a failure.
+            tokio::spawn(async move {
+                if let Err(error) = node.record_tokens().await {
+                    tracing::debug!(%error, "cannot record in main that the database has tokens");
+                }
+                drop(guard);
+            });
         }
         Ok(())
     }
@@ -186,14 +200,26 @@ impl Authenticator {
         }
     }
 
+    /// Whether the next read must look in `main` if it finds no token object. A server that has
+    /// polled without interruption has seen any token that was stored for `MAX_AGE`, and reading
+    /// `main` each time would make every server replay all of its commits.
+    fn must_confirm_absence(&self) -> bool {
+        let cache = self.cache.lock();
+        let has_polled_recently = cache.read_end_time.is_some_and(|time| time.elapsed() < MAX_AGE);
+        cache.has_seen_token || (self.is_open_without_tokens && !has_polled_recently)
+    }
+
     /// Changed tokens, or their absence, may be those of a database that has replaced this one.
     async fn read_own_tokens(&self) -> Result<StoredTokens> {
-        let (object, has_marker) = self.node.read_tokens_object().await?;
+        let (object, is_recorded) = match self.must_confirm_absence() {
+            true => self.node.read_tokens_object().await?,
+            false => self.node.poll_tokens_object().await?,
+        };
         let tokens = StoredTokens::decode_optional(object.as_ref())?;
         if tokens != self.cache.lock().tokens {
             self.node.check_database().await?;
         }
-        self.cache.lock().needs_marker = object.is_some() && !has_marker;
+        self.cache.lock().needs_recording = object.is_some() && !is_recorded;
         Ok(tokens)
     }
 
@@ -219,6 +245,7 @@ impl Authenticator {
                 (cache.principals, cache.tokens) = (principals, tokens);
             }
             cache.read_time = Some(start_time);
+            cache.read_end_time = Some(Instant::now());
         });
         *last_read = Some((start_time, result.clone()));
         result

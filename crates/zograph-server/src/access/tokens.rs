@@ -237,7 +237,7 @@ pub(crate) async fn create_token(
     let CreateTokenRequest { name, grants, expires_in_s, write_id } = request;
     let secret = format!("zg_{}", hex::encode(rand::random::<[u8; 32]>()));
     let hash = hash_secret(&secret);
-    let (object, has_marker) = node.read_tokens_object().await?;
+    let (object, is_recorded) = node.read_tokens_object().await?;
     let first_read = StoredTokens::decode_optional(object.as_ref())?;
     let now_ms = node.store().estimate_max_clock_ms();
     let convert_time = |ms: u64| Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
@@ -281,8 +281,8 @@ pub(crate) async fn create_token(
     .await
     .map_err(|error| explain_failed_creation(write_id.as_deref(), error))?;
     tracing::info!(name, "token created");
-    if !has_marker {
-        node.store_token_marker().await.map_err(|error| {
+    if !is_recorded {
+        node.record_tokens().await.map_err(|error| {
             let message = format!("{error}; token {name} is stored: revoke it and create it again");
             Error::new(ErrorCode::OutcomeUnknown, message)
         })?;

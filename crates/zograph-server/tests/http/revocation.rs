@@ -10,12 +10,13 @@ use axum::http::request::Builder;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 use zograph_server::{Service, ServiceOptions, TIMEOUT_HEADER};
-use zograph_store::{Backend, Runtime, Store, StoreError, SwapOutcome};
+use zograph_store::{Backend, Runtime, Store, StoreError, SwapOutcome, encode_object};
 
 use crate::backend::DelayedBackend;
 use crate::support::{Reply, build_file_table, call_service, send_to_service};
 
 const TOKENS_KEY: &str = "access/tokens";
+const MARKER_KEY: &str = "has-tokens";
 /// The documented bound on the delay of a revocation.
 const REVOCATION_DELAY: Duration = Duration::from_secs(5);
 
@@ -119,21 +120,57 @@ async fn host_is_local_only_if_it_parses_as_localhost_or_an_address() {
     assert_eq!(read_log("http://a.example/v1/log", &["localhost"]).await, 401);
 }
 
+/// Stores the objects of release 0.2.0, which adds no row to `main`, and returns the secret.
+async fn create_token_of_earlier_release(backend: &DelayedBackend) -> String {
+    let (other_backend, other_service, _) = open_two_services().await;
+    let secret = create_token(&other_service, "root").await;
+    let tokens = other_backend.objects.get(TOKENS_KEY).await.unwrap().bytes;
+    backend.objects.put(TOKENS_KEY, tokens).await.unwrap();
+    backend.objects.put(MARKER_KEY, encode_object(&())).await.unwrap();
+    secret
+}
+
 #[tokio::test(start_paused = true)]
 async fn lost_tokens_are_damage_also_if_an_earlier_release_created_them() {
-    for is_from_earlier_release in [false, true] {
-        let (backend, first, second) = open_two_services().await;
-        let secret = create_token(&first, "root").await;
-        if is_from_earlier_release {
-            backend.objects.delete(&["has-tokens".to_owned()]).await.unwrap();
-            call_service(&second, "/v1/log", Value::Null, Some(&secret)).await.into_success();
-            sleep(REVOCATION_DELAY).await;
+    for lost_keys in [&[TOKENS_KEY][..], &[TOKENS_KEY, MARKER_KEY]] {
+        for (is_from_earlier_release, has_marker) in [(false, true), (true, true), (true, false)] {
+            let (backend, service, idle_service) = open_two_services().await;
+            assert_eq!(read_anonymously(&idle_service).await, 200);
+            sleep(Duration::from_secs(100)).await;
+            if is_from_earlier_release {
+                let secret = create_token_of_earlier_release(&backend).await;
+                if !has_marker {
+                    backend.objects.delete(&[MARKER_KEY.to_owned()]).await.unwrap();
+                }
+                call_service(&service, "/v1/log", Value::Null, Some(&secret)).await.into_success();
+                sleep(REVOCATION_DELAY).await;
+            } else {
+                create_token(&service, "root").await;
+            }
+            let lost_keys = Vec::from_iter(lost_keys.iter().map(ToString::to_string));
+            backend.objects.delete(&lost_keys).await.unwrap();
+            for service in [open_service(&backend, 3).await, idle_service] {
+                assert_eq!(read_anonymously(&service).await, 500);
+                let reply = request_token(&service, "other", None).await;
+                reply.assert_error(500, "damaged", TOKENS_KEY);
+                assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
+            }
         }
-        backend.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
-        let restarted = open_service(&backend, 3).await;
-        assert_eq!(read_anonymously(&restarted).await, 500);
-        request_token(&restarted, "other", None).await.assert_error(500, "damaged", TOKENS_KEY);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_on_a_backup_does_not_write_to_it_to_record_the_tokens() {
+    let (_backend, service, _) = open_two_services().await;
+    let secret = create_token(&service, "root").await;
+    let copy = DelayedBackend::create(false);
+    let destination = Store::new(copy.clone(), Runtime::seeded(3));
+    let node = service.get_database().node();
+    node.back_up(destination.clone(), Default::default()).await.unwrap();
+    let copy_service = open_service(&copy, 4).await;
+    call_service(&copy_service, "/v1/log", Value::Null, Some(&secret)).await.into_success();
+    sleep(REVOCATION_DELAY).await;
+    node.back_up(destination, Default::default()).await.unwrap();
 }
 
 async fn list_verification_problems(service: &Service) -> String {

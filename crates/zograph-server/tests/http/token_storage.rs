@@ -34,8 +34,11 @@ async fn list_that_is_deleted_and_written_again_replaces_the_cached_one() {
     };
     let old_secret = create_reader(&service).await;
     assert_eq!(get_status(&old_secret).await, 200);
-    store.delete(vec![TOKENS_KEY.to_owned(), "has-tokens".to_owned()]).await.unwrap();
-    let new_secret = create_reader(&service).await;
+    // Both lists have revision 1.
+    let (other_service, other_store) = open_service().await;
+    let new_secret = create_reader(&other_service).await;
+    store.delete(vec![TOKENS_KEY.to_owned()]).await.unwrap();
+    store.put_once(TOKENS_KEY, other_store.get(TOKENS_KEY).await.unwrap().bytes).await.unwrap();
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert_eq!((get_status(&old_secret).await, get_status(&new_secret).await), (401, 200));
 }

@@ -11,4 +11,4 @@
   MinIO had removed its source. A rename that stalls inside the kernel was not tried.
 - **Why it is not fixed:** A killed process cannot keep its connection open, and no later request can stop a rename that the store has begun. A wait before
   the takeover would only narrow the window. The [start-up check](bug-probe-passes-non-atomic-store.md) cannot provoke it.
-- **Test:** `test_store_with_rarely_ignored_conditions_is_refused`, which is expected to fail, shows the kind of fault on a proxy.
+- **Limit:** No start-up check can detect this kind of fault; see `bug-probe-passes-non-atomic-store.md`.

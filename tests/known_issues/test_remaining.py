@@ -55,7 +55,6 @@ def send_key_query(server):
     return server.send_request("POST", "/v1/query", query=query)
 
 
-@pytest.mark.known_issue
 async def test_delayed_swap_does_not_replace_lost_head(cluster):
     """The store applies `If-Match` to a missing key, like MinIO 2025-01-20. The control is S3."""
     emulator = await cluster.start_emulator()
@@ -75,7 +74,14 @@ async def test_delayed_swap_does_not_replace_lost_head(cluster):
         return await apply_request(request)
 
     store_port = await cluster.start_proxy(delay_swap)
-    server = await cluster.start_server(store_port=store_port)
+    try:
+        server = await cluster.start_server(store_port=store_port)
+    except ChildProcessError as error:
+        is_expected = not cluster.is_control and "--allow-unsafe-if-match" in str(error)
+        check_behavior(is_expected, str(error))
+        server = await cluster.start_server("--allow-unsafe-if-match", store_port=store_port)
+        await server.commit_mutations(create_table("Item"))
+        return
     await server.commit_mutations(create_table("Item"))
     delays_swaps = True
     cluster.start_task(server.send_commit(create_upsert("Item", 0)))
@@ -273,7 +279,6 @@ async def test_late_copy_does_not_create_revoked_token_again(cluster):
     check_behavior(not tokens, f"the tokens after the revocation are {tokens}")
 
 
-@pytest.mark.known_issue
 async def test_loss_of_tokens_and_their_marker_does_not_open_server(cluster):
     """The control loses only `access/tokens`."""
     store_directory = cluster.directory / "store"

@@ -153,6 +153,11 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
+    /// See [`StoreOptions::allow_unsafe_if_match`](crate::StoreOptions::allow_unsafe_if_match).
+    fn allows_unsafe_if_match(&self) -> bool {
+        false
+    }
+
     /// Makes later puts send `If-Match` in another syntax, because the store has rejected a true
     /// condition. Returns `false` if none is left to try.
     fn switch_etag_syntax(&self) -> bool {

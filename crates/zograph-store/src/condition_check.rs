@@ -25,7 +25,8 @@ const MAX_UPDATE_RACE_COUNT: usize = 4;
 const MIN_CHECK_DURATION: Duration = Duration::from_millis(50);
 /// The least time for which a decided race waits for a second winner.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(10);
-const MAX_MISSING_KEY_TRIES: usize = 3;
+/// One put that times out must not fail the check.
+const MIN_MISSING_KEY_RETRIES: u32 = 2;
 /// A well-formed tag that no probe object has.
 const WRONG_ETAG: &str = "\"00000000000000000000000000000001\"";
 
@@ -62,9 +63,9 @@ impl Store {
 
     async fn run_condition_check(&self) -> Result<()> {
         let (key, mut stragglers) = (self.generate_probe_key(), Racers::new());
-        let (result, rejects_missing_key) =
-            futures::join!(self.run_races(&key, &mut stragglers), self.test_missing_key());
-        self.shared.matches_missing_keys.store(!rejects_missing_key, Ordering::Relaxed);
+        let (race_result, missing_key_result) =
+            futures::join!(self.run_races(&key, &mut stragglers), self.check_missing_key());
+        let result = race_result.and(missing_key_result);
         let should_sweep = self.runtime().generate_u64().is_multiple_of(PROBES_PER_SWEEP);
         self.spawn_cleanup(key, should_sweep, stragglers.for_each(async |_| {}));
         if result.is_ok() && self.is_versioned() {
@@ -77,23 +78,42 @@ impl Store {
         result
     }
 
-    /// Returns whether the store has rejected a put with `If-Match` for a key that does not exist.
-    /// Some releases of MinIO apply it, which would let a stale committer replace a lost head.
-    async fn test_missing_key(&self) -> bool {
-        let etag = ETag(WRONG_ETAG.to_owned());
-        // Each try has a new key, because one with an unknown outcome may have created its own.
-        for _ in 0..MAX_MISSING_KEY_TRIES {
-            let key = self.generate_probe_key();
-            let outcome = self.swap(&key, PROBE_CONTENT, Some(&etag)).await;
-            if outcome == SwapOutcome::Rejected {
-                return true;
-            }
-            self.spawn_cleanup(key, false, async {});
-            if matches!(outcome, SwapOutcome::Applied(_)) {
-                break;
-            }
+    /// Fails if the store applies a put with `If-Match` to a missing key, unless that is allowed.
+    async fn check_missing_key(&self) -> Result<()> {
+        let is_applied = self.probe_missing_key().await?;
+        self.shared.matches_missing_keys.store(is_applied, Ordering::Relaxed);
+        if is_applied && !self.shared.backend.allows_unsafe_if_match() {
+            return Err(StoreError::configuration(
+                "the store ignores the If-Match put condition if the key is missing, so a delayed \
+                 put could replace a lost head with an old one and hide the loss of later commits. \
+                 Upgrade the store, or accept that risk with --allow-unsafe-if-match (for the \
+                 destination of a backup, --destination-allow-unsafe-if-match)",
+            ));
         }
-        false
+        Ok(())
+    }
+
+    /// Returns whether the store has applied a put with `If-Match` to a key that did not exist.
+    async fn probe_missing_key(&self) -> Result<bool> {
+        let etag = ETag(WRONG_ETAG.to_owned());
+        let (deadline, mut retry_index) = (Instant::now() + BASE_TIMEOUT, 0);
+        loop {
+            // Each try has a new key, because one with an unknown outcome may have created its own.
+            let key = self.generate_probe_key();
+            // `swap` would hide the defect once an earlier check has found it.
+            let put = self.shared.backend.put_if(&key, PROBE_CONTENT, Some(&etag));
+            let request = async { put.await.check_definite() };
+            let result = self.shared.swaps.send_once(&key, &0.into(), request).await;
+            if result != Ok(false) {
+                self.spawn_cleanup(key, false, async {});
+            }
+            let may_retry = retry_index < MIN_MISSING_KEY_RETRIES || Instant::now() < deadline;
+            if !may_retry || !result.as_ref().is_err_and(StoreError::is_transient) {
+                return result;
+            }
+            sleep(compute_backoff(self.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF)).await;
+            retry_index += 1;
+        }
     }
 
     async fn run_races(&self, key: &str, stragglers: &mut Racers) -> Result<()> {

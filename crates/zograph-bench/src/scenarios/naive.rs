@@ -85,7 +85,9 @@ pub(crate) async fn run_naive(options: NaiveOptions) -> Result<Report> {
     let cluster = Cluster::start_store(&options.cluster, &[]).await?;
     let variables =
         cluster.store.list_variables()?.into_iter().map(|(name, value)| (name.to_owned(), value));
-    let backend = S3Backend::new(&cluster.store.url, variables, &StoreOptions::default())?;
+    // This scenario deletes no object that it swaps.
+    let store_options = StoreOptions { allow_unsafe_if_match: true, ..Default::default() };
+    let backend = S3Backend::new(&cluster.store.url, variables, &store_options)?;
     let store = Store::open_backend(Arc::new(backend), Runtime::system()).await?;
     let outcome = store.swap(HEAD_KEY, encode_head(0, 0), None).await;
     ensure!(matches!(outcome, SwapOutcome::Applied(_)), "{} already has a head", cluster.store.url);

@@ -28,6 +28,9 @@ pub(super) struct StoreArguments {
     /// Allow S3 credentials from the instance or container metadata service
     #[arg(long, env = "ZOGRAPH_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new(), global = true)]
     instance_credentials: bool,
+    /// Accept a store that applies If-Match to a missing key, which can hide the loss of commits
+    #[arg(long, env = "ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", value_parser = BoolishValueParser::new(), global = true)]
+    allow_unsafe_if_match: bool,
     /// Size of the cache of table blocks [default: 256, or an eighth of the memory if that is less]
     #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -44,7 +47,10 @@ impl StoreArguments {
 
     /// Sends no request: a [`Service`] checks the put conditions while it reads its first objects.
     pub(super) async fn open_store(&self) -> Result<Store, Error> {
-        let options = StoreOptions { instance_credentials: self.instance_credentials };
+        let options = StoreOptions {
+            instance_credentials: self.instance_credentials,
+            allow_unsafe_if_match: self.allow_unsafe_if_match,
+        };
         let store = Store::connect(self.get_store_url(), &options, Runtime::system()).await;
         store.map_err(Error::from_open_failure)
     }

@@ -17,7 +17,13 @@ pub(crate) fn build_cluster_options(server_count: usize) -> ClusterOptions {
         let [key_id, secret_key] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
             .map(|name| std::env::var(name).unwrap_or("minioadmin".to_owned()));
         let prefix = format!("test-{:016x}", rand::random::<u64>());
-        StoreLocation::on_endpoint(&endpoint, &prefix, &key_id, &secret_key)
+        let mut location = StoreLocation::on_endpoint(&endpoint, &prefix, &key_id, &secret_key);
+        if let Ok(value) = std::env::var("ZOGRAPH_ALLOW_UNSAFE_IF_MATCH") {
+            let names =
+                ["ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", "ZOGRAPH_DESTINATION_ALLOW_UNSAFE_IF_MATCH"];
+            location.variables.extend(names.map(|name| (name.to_owned(), value.clone())));
+        }
+        location
     });
     options
 }

@@ -1,16 +1,20 @@
-//! The S3 URL and the `AWS_*` variables.
+//! Parses the store URL, and builds the client of its bucket.
 
-use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use object_store::RetryConfig;
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, S3ConditionalPut};
-use reqwest::Url;
+use object_store::aws::{
+    AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredentialProvider, S3ConditionalPut,
+};
+use object_store::client::HttpClient;
 
+use super::container::{CONTAINER_LIFETIME, ContainerProvider};
+use super::credential_source::{CredentialSource, select_credential_source};
 use super::credentials::{CachedCredentials, Lifetime};
-use super::express::{SessionClient, SessionSource, format_zonal_url, is_directory_bucket};
+use super::endpoints::resolve_bucket_url;
+use super::express::{SessionClient, SessionSource, build_session_request, is_directory_bucket};
 use super::http::{ConnectionSettings, SingleRequestClient};
+use super::variables::{DEFAULT_REGION, Variables, is_loopback};
 use crate::key::is_valid_key;
 use crate::{Result, StoreClock, StoreError, StoreOptions};
 
@@ -45,95 +49,74 @@ pub(super) fn build_client(
     options: &StoreOptions,
     clock: Arc<StoreClock>,
 ) -> Result<AmazonS3> {
-    // Sorted, so that AWS_REGION is applied after AWS_DEFAULT_REGION in any environment.
-    let variables: BTreeMap<String, String> = variables
-        .into_iter()
-        .filter(|(name, value)| name.starts_with("AWS_") && !value.is_empty())
-        .collect();
-    let mut builder = AmazonS3Builder::new();
-    for (name, value) in &variables {
-        if let Ok(key) = name.to_ascii_lowercase().parse() {
-            builder = builder.with_config(key, value);
-        }
-    }
-
-    // These are the two cases in which `build` chooses a provider other than a metadata service.
-    let is_set = |key| builder.get_config_value(&key).is_some();
-    let has_static_keys = is_set(Key::AccessKeyId) || is_set(Key::SecretAccessKey);
-    let has_web_identity = is_set(Key::WebIdentityTokenFile) && is_set(Key::RoleArn);
-    if let Some(profile) = variables.get("AWS_PROFILE") {
-        let message = format!("AWS_PROFILE is {profile:?}, but zograph reads no AWS profile files");
-        if !has_static_keys && !has_web_identity {
-            return Err(StoreError::configuration(format!(
-                "{message}: run `eval \"$(aws configure export-credentials --format env)\"` and \
-                 set AWS_REGION, or unset AWS_PROFILE"
-            )));
-        }
+    let variables = Variables::new(variables);
+    let source = select_credential_source(&variables, options.instance_credentials)?;
+    if let Some(profile) = variables.get_text("AWS_PROFILE") {
         // The AWS command line also prefers these credentials, but takes the profile's region.
         tracing::warn!(
-            "{message}: the credentials, region and endpoint are those of the AWS_* variables"
+            "AWS_PROFILE is {profile:?}, but zograph reads no AWS profile files: the credentials, \
+             region and endpoint are those of the AWS_* variables"
         );
     }
-    if !has_static_keys && !has_web_identity && !options.instance_credentials {
-        return Err(StoreError::configuration(
-            "no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass \
-             --instance-credentials to use the instance or container metadata service",
-        ));
-    }
 
-    let endpoint = builder
-        .get_config_value(&Key::S3Endpoint)
-        .or_else(|| builder.get_config_value(&Key::Endpoint))
-        .map(|endpoint| parse_endpoint("AWS_ENDPOINT_URL", &endpoint))
-        .transpose()?;
-    let is_encrypted = endpoint.as_ref().is_none_or(|endpoint| endpoint.scheme() == "https");
-    let is_loopback = endpoint.as_ref().is_some_and(is_loopback);
-    // `object_store` enforces these two rules in its own HTTP client, which is replaced below.
-    let allows_http = variables.get("AWS_ALLOW_HTTP").is_some_and(|value| is_true(value));
-    if !is_encrypted && !is_loopback && !allows_http {
+    let bucket_url = resolve_bucket_url(bucket, &variables)?;
+    let is_encrypted = bucket_url.scheme() == "https";
+    let is_loopback = is_loopback(&bucket_url);
+    let bucket_url = bucket_url.as_str().trim_end_matches('/');
+    // `object_store` enforces this rule in its own HTTP client, which is replaced below.
+    if !is_encrypted && !is_loopback && !variables.parse_boolean("AWS_ALLOW_HTTP")? {
         return Err(StoreError::configuration(
             "AWS_ENDPOINT_URL is an http:// URL beyond loopback: use https://, or set \
              AWS_ALLOW_HTTP=true to send data unencrypted",
         ));
     }
-    if let Some(endpoint) = builder.get_config_value(&Key::StsEndpoint)
-        && !has_static_keys
-        && parse_endpoint("AWS_ENDPOINT_URL_STS", &endpoint)?.scheme() != "https"
-    {
-        return Err(StoreError::configuration("AWS_ENDPOINT_URL_STS must be an https:// URL"));
-    }
-    if !variables.contains_key("AWS_UNSIGNED_PAYLOAD") {
-        // Signing hashes the whole body on the async thread. It is kept only where the transport
-        // does not already protect the body.
-        builder = builder.with_unsigned_payload(is_encrypted || is_loopback);
-    }
-    let proxy_certificate = variables.get("AWS_PROXY_CA_CERTIFICATE").map(|pem| {
+    let proxy_certificate = variables.get_text("AWS_PROXY_CA_CERTIFICATE").map(|pem| {
         reqwest::Certificate::from_pem(pem.as_bytes()).map_err(|error| {
             StoreError::configuration(format!("invalid AWS_PROXY_CA_CERTIFICATE: {error}"))
         })
     });
     let proxy = parse_proxy(&variables)?;
+    let has_static_keys = matches!(source, CredentialSource::StaticKeys);
     let settings = ConnectionSettings {
         needs_tls: is_encrypted || !has_static_keys || proxy.is_some(),
         bypasses_system_proxy: is_loopback,
         proxy,
         proxy_certificate: proxy_certificate.transpose()?,
-        ca_bundle_path: variables.get("AWS_CA_BUNDLE").map(String::as_str),
+        ca_bundle_path: variables.get_text("AWS_CA_BUNDLE"),
     };
     let client = SingleRequestClient::new(clock, &settings)?;
+
+    // Signing hashes the whole body on the async thread. By default it is kept only where the
+    // transport does not already protect the body.
+    let mut builder = AmazonS3Builder::new().with_unsigned_payload(is_encrypted || is_loopback);
+    for (name, value) in variables.iterate_entries() {
+        if let Ok(key) = name.to_ascii_lowercase().parse() {
+            builder = builder.with_config(key, value);
+        }
+    }
+    let region = variables.get_region().unwrap_or(DEFAULT_REGION).to_owned();
     builder = builder
         .with_bucket_name(bucket)
+        .with_region(&region)
+        // With these three settings, `object_store` uses `bucket_url` as it is.
+        .with_config(Key::S3Endpoint, bucket_url)
+        .with_virtual_hosted_style_request(true)
+        .with_s3_express(false)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .with_http_connector(client.clone());
-    if !has_static_keys {
-        // Only `build` creates the provider that the variables select.
-        let source = finish_client(builder.clone())?.credentials().clone();
-        builder =
-            builder.with_credentials(Arc::new(CachedCredentials::new(source, Lifetime::UNKNOWN)));
-    }
+    let credentials = create_credential_provider(source, builder.clone(), settings)?;
+    builder = builder.with_credentials(credentials.clone());
     if is_directory_bucket(bucket) {
-        builder = configure_sessions(builder, bucket, endpoint.as_ref(), client)?;
+        let signs_payload = match variables.is_set("AWS_UNSIGNED_PAYLOAD") {
+            true => !variables.parse_boolean("AWS_UNSIGNED_PAYLOAD")?,
+            false => !is_encrypted && !is_loopback,
+        };
+        let request = build_session_request(bucket_url, &variables)?;
+        let source = SessionSource { client, credentials, request, region };
+        builder = builder
+            .with_skip_signature(true)
+            .with_http_connector(SessionClient::new(source, signs_payload));
     }
     finish_client(builder)
 }
@@ -143,65 +126,44 @@ fn finish_client(builder: AmazonS3Builder) -> Result<AmazonS3> {
     client.map_err(|error| StoreError::configuration(format!("invalid AWS_* variables: {error}")))
 }
 
-/// Makes `builder` address the directory bucket `bucket`, and leave signing to a `SessionClient`.
-fn configure_sessions(
+/// The providers of `object_store` are private, so each is taken from a client of `builder`.
+fn create_credential_provider(
+    source: CredentialSource,
     builder: AmazonS3Builder,
-    bucket: &str,
-    endpoint: Option<&Url>,
-    client: SingleRequestClient,
-) -> Result<AmazonS3Builder> {
-    let is_enabled = |key| builder.get_config_value(&key).is_some_and(|value| is_true(&value));
-    let region = builder.get_config_value(&Key::Region);
-    let bucket_url = match endpoint.map(|url| url.as_str().trim_end_matches('/')) {
-        Some(endpoint) if is_enabled(Key::VirtualHostedStyleRequest) => endpoint.to_owned(),
-        Some(endpoint) => format!("{endpoint}/{bucket}"),
-        None => region.as_ref().and_then(|region| format_zonal_url(bucket, region)).ok_or_else(|| {
-            StoreError::configuration(format!(
-                "the directory bucket {bucket} needs AWS_REGION, and a name of the form NAME--ZONE--x-s3"
-            ))
-        })?,
+    settings: ConnectionSettings,
+) -> Result<AwsCredentialProvider> {
+    let extract_provider = |builder| finish_client(builder).map(|it| it.credentials().clone());
+    let (provider, lifetime): (AwsCredentialProvider, _) = match source {
+        CredentialSource::StaticKeys => return extract_provider(builder),
+        CredentialSource::WebIdentity { sts_url } => {
+            (extract_provider(builder.with_config(Key::StsEndpoint, sts_url))?, Lifetime::UNKNOWN)
+        }
+        CredentialSource::Instance { metadata_url } => {
+            (extract_provider(builder.with_metadata_endpoint(metadata_url))?, Lifetime::UNKNOWN)
+        }
+        CredentialSource::Container(endpoint) => {
+            // A proxy cannot reach the agent, and must not see the authorization token.
+            let settings = ConnectionSettings {
+                needs_tls: endpoint.url.scheme() == "https",
+                bypasses_system_proxy: true,
+                proxy: None,
+                ..settings
+            };
+            let client = HttpClient::new(SingleRequestClient::new(Arc::default(), &settings)?);
+            (Arc::new(ContainerProvider { client, endpoint }), CONTAINER_LIFETIME)
+        }
     };
-    let signs_payload = !is_enabled(Key::UnsignedPayload);
-    let builder = builder
-        .with_s3_express(false)
-        .with_config(Key::S3Endpoint, &bucket_url)
-        .with_virtual_hosted_style_request(true);
-    let credentials = finish_client(builder.clone())?.credentials().clone();
-    let region = region.unwrap_or_else(|| "us-east-1".to_owned());
-    let source = SessionSource { client, credentials, bucket_url, region };
-    Ok(builder
-        .with_skip_signature(true)
-        .with_http_connector(SessionClient::new(source, signs_payload)))
+    Ok(Arc::new(CachedCredentials::new(provider, lifetime)))
 }
 
 /// The variables are those of `object_store`. No error quotes the URL, which may have a password.
-fn parse_proxy(variables: &BTreeMap<String, String>) -> Result<Option<reqwest::Proxy>> {
-    let Some(url) = variables.get("AWS_PROXY_URL") else { return Ok(None) };
+fn parse_proxy(variables: &Variables) -> Result<Option<reqwest::Proxy>> {
+    let Some(url) = variables.get_text("AWS_PROXY_URL") else { return Ok(None) };
     let proxy = reqwest::Proxy::all(url).map_err(|_| {
         StoreError::configuration(
             "invalid AWS_PROXY_URL: expected http://HOST:PORT or https://HOST:PORT",
         )
     })?;
-    let excludes = variables.get("AWS_PROXY_EXCLUDES");
-    Ok(Some(proxy.no_proxy(excludes.and_then(|list| reqwest::NoProxy::from_string(list)))))
-}
-
-/// Accepts the same spellings as `object_store`.
-fn is_true(value: &str) -> bool {
-    ["1", "true", "on", "yes", "y"].iter().any(|spelling| value.eq_ignore_ascii_case(spelling))
-}
-
-fn parse_endpoint(variable: &str, endpoint: &str) -> Result<Url> {
-    Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(
-        || {
-            StoreError::configuration(format!(
-                "invalid {variable} {endpoint:?}: expected http://HOST:PORT or https://HOST"
-            ))
-        },
-    )
-}
-
-fn is_loopback(endpoint: &Url) -> bool {
-    let host = endpoint.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    let excludes = variables.get_text("AWS_PROXY_EXCLUDES");
+    Ok(Some(proxy.no_proxy(excludes.and_then(reqwest::NoProxy::from_string))))
 }

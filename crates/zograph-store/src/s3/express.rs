@@ -1,4 +1,4 @@
-//! The endpoint and the sessions of a directory bucket of S3 Express One Zone.
+//! The sessions of a directory bucket of S3 Express One Zone.
 //!
 //! `object_store` has sessions too, but it creates them at AWS even if the endpoint is another one,
 //! and every request waits for their renewal and fails with it.
@@ -17,7 +17,9 @@ use reqwest::header::HeaderValue;
 
 use super::credentials::{CachedCredentials, Lifetime, create_error};
 use super::http::{SingleRequestClient, StatusError, iterate_sources};
+use super::variables::Variables;
 use super::xml::find_element;
+use crate::StoreError;
 
 const BUCKET_SUFFIX: &str = "--x-s3";
 const SIGNING_SERVICE: &str = "s3express";
@@ -34,10 +36,40 @@ pub(super) fn is_directory_bucket(bucket: &str) -> bool {
     bucket.ends_with(BUCKET_SUFFIX)
 }
 
-/// Returns the URL at AWS of the bucket `NAME--ZONE--x-s3`, or `None` if its name has no zone.
-pub(super) fn format_zonal_url(bucket: &str, region: &str) -> Option<String> {
-    let (_, zone) = bucket.strip_suffix(BUCKET_SUFFIX)?.rsplit_once("--")?;
-    Some(format!("https://{bucket}.s3express-{zone}.{region}.amazonaws.com"))
+/// Returns the zone of the bucket `NAME--ZONE--x-s3`.
+pub(super) fn parse_zone(bucket: &str) -> Option<&str> {
+    Some(bucket.strip_suffix(BUCKET_SUFFIX)?.rsplit_once("--")?.1)
+}
+
+/// Returns an unsigned CreateSession request. It has the encryption headers that `object_store`
+/// adds to each put, because a put cannot override those of its session.
+pub(super) fn build_session_request(
+    bucket_url: &str,
+    variables: &Variables,
+) -> crate::Result<HttpRequest> {
+    let mut request = HttpRequest::new(HttpRequestBody::empty());
+    *request.uri_mut() = format!("{bucket_url}?session").parse().map_err(|error| {
+        StoreError::configuration(format!("invalid bucket URL {bucket_url:?}: {error}"))
+    })?;
+    let Some(algorithm) = variables.get_text("AWS_SERVER_SIDE_ENCRYPTION") else {
+        return Ok(request);
+    };
+    let mut insert_header = |name: &'static str, value: &str| {
+        let header_value = HeaderValue::from_str(value).map_err(|_| {
+            StoreError::configuration(format!("invalid value {value:?} for the header {name}"))
+        })?;
+        request.headers_mut().insert(name, header_value);
+        Ok::<_, StoreError>(())
+    };
+    insert_header("x-amz-server-side-encryption", algorithm)?;
+    if let Some(key_id) = variables.get_text("AWS_SSE_KMS_KEY_ID") {
+        insert_header("x-amz-server-side-encryption-aws-kms-key-id", key_id)?;
+    }
+    if variables.is_set("AWS_SSE_BUCKET_KEY_ENABLED") {
+        let is_enabled = variables.parse_boolean("AWS_SSE_BUCKET_KEY_ENABLED")?;
+        insert_header("x-amz-server-side-encryption-bucket-key-enabled", &is_enabled.to_string())?;
+    }
+    Ok(request)
 }
 
 /// Creates a session with each call.
@@ -46,7 +78,8 @@ pub(super) struct SessionSource {
     pub(super) client: SingleRequestClient,
     /// The caller's own credentials.
     pub(super) credentials: AwsCredentialProvider,
-    pub(super) bucket_url: String,
+    /// The result of [`build_session_request`].
+    pub(super) request: HttpRequest,
     pub(super) region: String,
 }
 
@@ -56,9 +89,7 @@ impl CredentialProvider for SessionSource {
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         let credential = self.credentials.get_credential().await?;
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.uri_mut() =
-            format!("{}?session", self.bucket_url).parse().map_err(create_error)?;
+        let mut request = self.request.clone();
         AwsAuthorizer::new(&credential, SIGNING_SERVICE, &self.region)
             .try_authorize(&mut request, None)?;
         let response = self.client.call(request).await.map_err(create_error)?;
@@ -146,10 +177,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_url_at_aws_names_the_zone() {
-        assert_eq!(
-            format_zonal_url("a--b--usw2-az1--x-s3", "us-west-2").unwrap(),
-            "https://a--b--usw2-az1--x-s3.s3express-usw2-az1.us-west-2.amazonaws.com"
-        );
+    fn session_request_has_the_encryption_headers_of_a_put() {
+        let build_request = |assignments| {
+            build_session_request("https://a.test/b", &Variables::parse_assignments(assignments))
+        };
+        assert!(build_request("").unwrap().headers().is_empty());
+        let assignments =
+            "SERVER_SIDE_ENCRYPTION=aws:kms SSE_KMS_KEY_ID=k SSE_BUCKET_KEY_ENABLED=1";
+        let request = build_request(assignments).unwrap();
+        for (suffix, expected) in
+            [("", "aws:kms"), ("-aws-kms-key-id", "k"), ("-bucket-key-enabled", "true")]
+        {
+            assert_eq!(
+                request.headers()[format!("x-amz-server-side-encryption{suffix}")],
+                expected
+            );
+        }
     }
 }

@@ -1,10 +1,14 @@
 //! The backend for S3 and compatible stores.
 
 mod configuration;
+mod container;
+mod credential_source;
 mod credentials;
+mod endpoints;
 mod express;
 mod http;
 mod resolver;
+mod variables;
 mod xml;
 
 use std::ops::Range;
@@ -63,6 +67,7 @@ pub struct S3Backend {
     clock: Arc<StoreClock>,
     /// Empty, or ending with `/`.
     prefix: String,
+    allows_unsafe_if_match: bool,
     is_versioned: AtomicBool,
     /// Some versions of Ceph compare the quotes of `If-Match` too.
     sends_unquoted_etags: AtomicBool,
@@ -84,6 +89,7 @@ impl S3Backend {
             clock,
             bucket: bucket.to_owned(),
             prefix,
+            allows_unsafe_if_match: options.allow_unsafe_if_match,
             is_versioned,
             sends_unquoted_etags,
         })
@@ -217,6 +223,10 @@ impl Backend for S3Backend {
 
     fn is_versioned(&self) -> bool {
         self.is_versioned.load(Ordering::Relaxed)
+    }
+
+    fn allows_unsafe_if_match(&self) -> bool {
+        self.allows_unsafe_if_match
     }
 
     fn switch_etag_syntax(&self) -> bool {

@@ -187,7 +187,9 @@ async fn s3_backend_meets_the_contract_on_an_external_server() {
         return;
     };
     let open_store = async |url: &str| {
-        let backend = S3Backend::new(url, create_variables(&endpoint), &StoreOptions::default())?;
+        let allow_unsafe_if_match = std::env::var_os("ZOGRAPH_ALLOW_UNSAFE_IF_MATCH").is_some();
+        let options = StoreOptions { allow_unsafe_if_match, ..Default::default() };
+        let backend = S3Backend::new(url, create_variables(&endpoint), &options)?;
         Store::open_backend(Arc::new(backend), Runtime::system()).await
     };
     let url = format!("s3://zograph/contract-{:x}", Runtime::system().generate_u64());

@@ -38,6 +38,7 @@ pub(crate) struct FaultyBackend {
     pub(crate) memory: MemoryBackend,
     /// Applies to puts with `If-Match` (`true`) or `If-None-Match` (`false`).
     pub(crate) defect: Option<(bool, Defect)>,
+    pub(crate) allows_unsafe_if_match: bool,
     has_switched_syntax: AtomicBool,
     /// The time of the `Date` of each response, if responses have one.
     pub(crate) read_date_ms: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
@@ -55,6 +56,7 @@ impl FaultyBackend {
         Self {
             memory: MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000),
             defect: None,
+            allows_unsafe_if_match: false,
             has_switched_syntax: AtomicBool::new(false),
             read_date_ms: None,
             clock: Arc::default(),
@@ -130,6 +132,10 @@ impl Backend for FaultyBackend {
 
     fn get_clock(&self) -> Arc<StoreClock> {
         self.clock.clone()
+    }
+
+    fn allows_unsafe_if_match(&self) -> bool {
+        self.allows_unsafe_if_match
     }
 
     fn switch_etag_syntax(&self) -> bool {

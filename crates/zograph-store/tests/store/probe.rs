@@ -121,10 +121,25 @@ async fn errors_neither_refuse_a_correct_store_nor_hide_an_ignored_condition() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_that_applies_if_match_to_a_missing_key_is_refused_despite_errors() {
+    for failure_count in 0..12 {
+        let script = move |index| if index < failure_count { LoseResponse(1) } else { Succeed(1) };
+        let mut backend = FaultyBackend::new(Runtime::seeded(1), script);
+        backend.defect = Some((true, Defect::MatchesMissingKey));
+        let store = Store::new(Arc::new(backend), Runtime::seeded(2));
+        for _ in 0..2 {
+            let error = store.check_put_conditions().await.unwrap_err();
+            assert!(error.to_string().contains("--allow-unsafe-if-match"), "{error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_swap_does_not_create_a_lost_object_on_a_store_that_would() {
     for defect in [Some((true, Defect::MatchesMissingKey)), None] {
         let mut backend = FaultyBackend::new(Runtime::seeded(1), |_| Succeed(1));
         backend.defect = defect;
+        backend.allows_unsafe_if_match = true;
         let backend = Arc::new(backend);
         let store = Store::open_backend(backend.clone(), Runtime::seeded(2)).await.unwrap();
         store.put_once("head", "first".into()).await.unwrap();
@@ -150,6 +165,7 @@ async fn a_swap_is_not_sent_long_after_its_check_of_existence() {
     let script = move |_| Succeed(script_latency_ms.load(Relaxed) as u64);
     let mut backend = FaultyBackend::new(Runtime::seeded(1), script);
     backend.defect = Some((true, Defect::MatchesMissingKey));
+    backend.allows_unsafe_if_match = true;
     let store = Store::open_backend(Arc::new(backend), Runtime::seeded(2)).await.unwrap();
     store.put_once("head", "first".into()).await.unwrap();
     let etag = store.get("head").await.unwrap().etag;

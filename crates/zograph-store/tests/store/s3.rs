@@ -301,6 +301,24 @@ fn plain_http_beyond_loopback_needs_the_variable() {
     assert!(create_backend(&web_identity).unwrap_err().to_string().contains("URL_STS"));
 }
 
+/// A backup shares the source's variables with its destination. No request is sent.
+#[test]
+fn the_endpoint_of_one_bucket_is_refused_for_any_other_bucket() {
+    for endpoint in ["https://data.store.invalid", "http://127.0.0.1:0/data"] {
+        let mut variables = create_variables(endpoint);
+        variables.push(("AWS_VIRTUAL_HOSTED_STYLE_REQUEST".into(), "true".into()));
+        let create_backend = |bucket: &str| {
+            let url = format!("s3://{bucket}/db");
+            S3Backend::new(&url, variables.clone(), &StoreOptions::default()).map(drop)
+        };
+        assert_eq!(create_backend("data"), Ok(()));
+        for bucket in ["backups", "dat", "data.store", "data--az1--x-s3"] {
+            let error = create_backend(bucket).unwrap_err();
+            assert!(error.to_string().contains(r#"is the URL of the bucket "data""#), "{error}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_metadata_service_needs_the_flag() {
     let credentials = r#"{"AccessKeyId": "instance", "SecretAccessKey": "secret",
@@ -318,7 +336,11 @@ async fn the_metadata_service_needs_the_flag() {
             ("AWS_ROLE_ARN", "role"),
         ];
         let variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned()));
-        S3Backend::new("s3://bucket", variables, &StoreOptions { instance_credentials })
+        S3Backend::new(
+            "s3://bucket",
+            variables,
+            &StoreOptions { instance_credentials, ..Default::default() },
+        )
     };
     assert!(create_backend(false).err().unwrap().to_string().contains("--instance-credentials"));
     assert!(server.requests.lock().is_empty());
@@ -434,7 +456,7 @@ fn a_profile_is_refused_unless_other_variables_take_precedence() {
         let backend = S3Backend::new(
             "s3://bucket",
             variables.clone(),
-            &StoreOptions { instance_credentials },
+            &StoreOptions { instance_credentials, ..Default::default() },
         );
         assert!(backend.err().unwrap().to_string().contains(r#"AWS_PROFILE is "production""#));
     }
@@ -453,9 +475,12 @@ async fn a_failed_refresh_fails_no_request() {
     let variables =
         [("AWS_ENDPOINT_URL", &store.endpoint), ("AWS_METADATA_ENDPOINT", &metadata.endpoint)];
     let variables = variables.map(|(name, value)| (name.to_owned(), value.clone()));
-    let backend =
-        S3Backend::new("s3://bucket", variables, &StoreOptions { instance_credentials: true })
-            .unwrap();
+    let backend = S3Backend::new(
+        "s3://bucket",
+        variables,
+        &StoreOptions { instance_credentials: true, ..Default::default() },
+    )
+    .unwrap();
     // The fifth request of the metadata service follows a failed fourth.
     while metadata.requests.lock().len() < 5 {
         assert_eq!(backend.get("key").await.unwrap_err(), StoreError::not_found("key"));

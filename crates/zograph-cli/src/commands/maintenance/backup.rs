@@ -28,6 +28,9 @@ pub(in crate::commands) struct BackupArguments {
     /// Allow the destination's S3 credentials from the instance or container metadata service
     #[arg(long, env = "ZOGRAPH_DESTINATION_INSTANCE_CREDENTIALS", value_parser = BoolishValueParser::new())]
     destination_instance_credentials: bool,
+    /// Accept a destination that applies If-Match to a missing key
+    #[arg(long, env = "ZOGRAPH_DESTINATION_ALLOW_UNSAFE_IF_MATCH", value_parser = BoolishValueParser::new())]
+    destination_allow_unsafe_if_match: bool,
 }
 
 pub(super) async fn run_backup(
@@ -40,7 +43,10 @@ pub(super) async fn run_backup(
                        store that a caller names";
         return Err(Error::new(ErrorCode::InvalidRequest, message).into());
     };
-    let options = StoreOptions { instance_credentials: arguments.destination_instance_credentials };
+    let options = StoreOptions {
+        instance_credentials: arguments.destination_instance_credentials,
+        allow_unsafe_if_match: arguments.destination_allow_unsafe_if_match,
+    };
     let destination = connect_destination(&arguments.destination, &options).await?;
     let buffer_bytes = u64::from(arguments.buffer_mib) << 20;
     let options = BackupOptions { rescan: arguments.rescan, buffer_bytes };

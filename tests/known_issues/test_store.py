@@ -30,6 +30,10 @@ async def test_store_that_ignores_conditions_is_refused(cluster):
     except ChildProcessError as error:
         message = str(error)
     check_behavior("condition" in message, message)
+    for port, expected_status in ((emulator.port, 0), (store_port, 1)):
+        cluster.environment["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{port}"
+        result = await cluster.run_command("check-store", "--store", "s3://zograph/database")
+        check_behavior(result.status == expected_status, str(result))
 
 
 async def copy_objects(source, destination):

@@ -31,7 +31,7 @@ const MIN_MISSING_KEY_RETRIES: u32 = 2;
 const WRONG_ETAG: &str = "\"00000000000000000000000000000001\"";
 
 /// Requests that are still in flight. The probe object is deleted after they have ended.
-type Racers = FuturesUnordered<Task<SwapOutcome>>;
+pub(crate) type Racers = FuturesUnordered<Task<SwapOutcome>>;
 
 /// The result of a race that at most one put has won.
 struct Race {
@@ -79,7 +79,7 @@ impl Store {
     }
 
     /// Fails if the store applies a put with `If-Match` to a missing key, unless that is allowed.
-    async fn check_missing_key(&self) -> Result<()> {
+    pub(crate) async fn check_missing_key(&self) -> Result<()> {
         let is_applied = self.probe_missing_key().await?;
         self.shared.matches_missing_keys.store(is_applied, Ordering::Relaxed);
         if is_applied && !self.shared.backend.allows_unsafe_if_match() {
@@ -116,7 +116,7 @@ impl Store {
         }
     }
 
-    async fn run_races(&self, key: &str, stragglers: &mut Racers) -> Result<()> {
+    pub(crate) async fn run_races(&self, key: &str, stragglers: &mut Racers) -> Result<()> {
         let put_start = Instant::now();
         let creation = self.run_race(key, None, stragglers).await?;
         let etag = creation.etag.ok_or_else(|| create_rejection_error(None))?;

@@ -8,6 +8,7 @@ mod budget;
 mod clock;
 mod codec;
 mod condition_check;
+mod conformance;
 mod directory;
 mod error;
 mod error_log;
@@ -42,6 +43,7 @@ pub use codec::{
     FORMAT_VERSION, decode_object, deserialize_counter, encode_object, encode_object_in_format,
     read_format_version,
 };
+pub use conformance::{ConformanceReport, LatencySummary};
 pub use directory::DirectoryBackend;
 pub use error::{Result, StoreError};
 pub use hedge::{compute_backoff, run_hedged};

@@ -1,6 +1,7 @@
 //! The command line. Each feature has a module with a `Command` enum and a `run_command` function.
 
 mod branches;
+mod check_store;
 mod dev;
 mod graph;
 mod load;
@@ -47,6 +48,8 @@ enum Command {
     Emulator(EmulatorArguments),
     /// Upgrade a store to this release's format; servers of earlier releases stop serving it
     Upgrade(upgrade::UpgradeArguments),
+    /// Test a store's conditional puts, listings and latency; exit with 1 if it is unsafe
+    CheckStore(check_store::CheckStoreArguments),
     #[command(flatten)]
     Client(Box<ClientCommand>),
     /// Print a shell's completion script
@@ -178,6 +181,7 @@ impl Invocation {
     pub(crate) fn is_json(&self) -> bool {
         self.target.as_ref().is_some_and(|target| target.json)
             || matches!(&self.command, Command::Upgrade(arguments) if arguments.json)
+            || matches!(&self.command, Command::CheckStore(arguments) if arguments.json)
     }
 
     pub(crate) fn is_remote_client(&self) -> bool {
@@ -196,6 +200,7 @@ impl Invocation {
             Command::Serve(arguments) => serve::run_server(arguments).await,
             Command::Emulator(arguments) => zograph_emulator::run(arguments).await,
             Command::Upgrade(arguments) => upgrade::run_upgrade(arguments).await,
+            Command::CheckStore(arguments) => check_store::check_store(arguments, output).await,
             Command::Client(command) => {
                 let mut target = self.target.unwrap_or_default();
                 if let ClientCommand::Load(load::Command::Load(arguments)) = &*command {

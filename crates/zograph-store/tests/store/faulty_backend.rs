@@ -32,6 +32,8 @@ pub(crate) enum Defect {
     NeedsOtherSyntax,
     /// It applies the put if the key does not exist.
     MatchesMissingKey,
+    /// It ignores the condition after this many requests.
+    IgnoresConditionAfter(u64),
 }
 
 pub(crate) struct FaultyBackend {
@@ -39,6 +41,8 @@ pub(crate) struct FaultyBackend {
     /// Applies to puts with `If-Match` (`true`) or `If-None-Match` (`false`).
     pub(crate) defect: Option<(bool, Defect)>,
     pub(crate) allows_unsafe_if_match: bool,
+    /// Listings omit the keys with this suffix.
+    pub(crate) unlisted_suffix: Option<&'static str>,
     has_switched_syntax: AtomicBool,
     /// The time of the `Date` of each response, if responses have one.
     pub(crate) read_date_ms: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
@@ -56,6 +60,7 @@ impl FaultyBackend {
         Self {
             memory: MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000),
             defect: None,
+            unlisted_suffix: None,
             allows_unsafe_if_match: false,
             has_switched_syntax: AtomicBool::new(false),
             read_date_ms: None,
@@ -118,6 +123,11 @@ impl Backend for FaultyBackend {
         let condition = match defect.map(|(_, defect)| defect) {
             _ if matches!(step, Step::Fail(_)) => return failure,
             Some(Defect::IgnoresCondition) => get_etag().await,
+            Some(Defect::IgnoresConditionAfter(count))
+                if self.request_count.load(Ordering::Relaxed) > count =>
+            {
+                get_etag().await
+            }
             Some(Defect::IsNotAtomic) if was_true => get_etag().await,
             Some(Defect::MatchesMissingKey) => get_etag().await.and(expected.cloned()),
             Some(Defect::RejectsTrueCondition) => return SwapOutcome::Rejected,
@@ -155,7 +165,11 @@ impl Backend for FaultyBackend {
     /// Returns short pages, as S3 may.
     async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {
         self.run_step().await?;
-        self.memory.list_page(prefix, after, limit.min(2)).await
+        let mut page = self.memory.list_page(prefix, after, limit.min(2)).await?;
+        page.objects
+            .retain(|it| self.unlisted_suffix.is_none_or(|suffix| !it.key.ends_with(suffix)));
+        page.is_truncated &= !page.objects.is_empty();
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

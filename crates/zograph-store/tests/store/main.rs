@@ -4,6 +4,7 @@
 #![allow(clippy::disallowed_methods, reason = "these tests do not run in the simulator")]
 
 mod codec;
+mod conformance;
 mod contract;
 mod directory;
 mod faulty_backend;

@@ -123,7 +123,7 @@ async fn wait_for_database(service: &Service, cause: watch::Sender<String>) -> z
     let (state, mut retry_index) = (service.get_state(), 0);
     loop {
         let (opened, tokens) =
-            tokio::join!(service.open_or_create(), state.authenticator.load_tokens());
+            tokio::join!(service.open_or_create(), state.authenticator.preload_tokens());
         let error = match opened.and(tokens) {
             Err(error) if matches!(error.code, Unavailable | Throttled | OutcomeUnknown) => error,
             result => return result,

@@ -154,8 +154,20 @@ impl Authenticator {
         self.cache.lock().has_seen_token = true;
     }
 
+    /// Loads the tokens when a server starts. Without a token object, damage does not stop the
+    /// server: it may be damage of `main`, which each request reports until it is repaired.
+    pub(crate) async fn preload_tokens(&self) -> Result<()> {
+        match self.load_tokens().await {
+            Err(error) if error.code == ErrorCode::Damaged => {
+                let (object, _) = self.node.poll_tokens_object().await?;
+                if object.is_none() { Ok(()) } else { Err(error) }
+            }
+            result => result,
+        }
+    }
+
     /// Reads the tokens, so that no request waits for them, and starts to record them if necessary.
-    pub(crate) async fn load_tokens(&self) -> Result<()> {
+    async fn load_tokens(&self) -> Result<()> {
         self.refresh_cache(Instant::now()).await?;
         if self.cache.lock().needs_recording
             && !self.node.may_be_unwritten_backup()

@@ -74,6 +74,7 @@ async fn backup_reaches_another_endpoint_with_its_tokens_and_can_be_restored() {
         let mut command = create_command(arguments);
         let prefix = if store == bucket_url { "" } else { "ZOGRAPH_DESTINATION_" };
         for (name, value) in &location.variables {
+            let prefix = if name.starts_with("AWS_") { prefix } else { "" };
             command.env(format!("{prefix}{name}"), value);
         }
         run_command(command.current_dir(directory.path()).args(["--store", store]), input).await

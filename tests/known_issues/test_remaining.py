@@ -225,8 +225,8 @@ async def test_given_up_name_is_refused_in_backup(cluster):
     if not cluster.is_control:
         for _ in range(2):
             await cluster.require_command("gc", "--all-branches")
-    for prefix in ("heads", "branch-names"):
-        (store_directory / prefix / "release").unlink()
+    for prefix in ("branch-heads", "branch-markers"):
+        (store_directory / prefix / "f/release").unlink()
     await cluster.require_command("backup", "backup")
     result = await cluster.run_command("branch", "create", "release")
     assert b"given up" in result.content, str(result)

@@ -13,7 +13,7 @@ const MAX_DETAIL_BYTES: usize = 6 << 20;
 
 /// The category of an error, which tells the caller what to do next.
 ///
-/// Intents store the variant index: append new variants at the end.
+/// Job statuses store the variant's index, and intents its name: append new variants at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
@@ -97,7 +97,7 @@ pub struct Error {
     /// The cause, naming the table, key, field or limit.
     pub message: String,
     /// JSON text, because the binary encoding of intents is not self-describing.
-    details: Option<String>,
+    pub(crate) details: Option<String>,
     /// Not stored: a reply has its own variant for it.
     #[serde(skip)]
     needs_new_plan: bool,
@@ -177,7 +177,8 @@ impl From<StoreError> for Error {
         let code = match error {
             StoreError::NotFound { .. }
             | StoreError::Damaged { .. }
-            | StoreError::UnsupportedFormat { .. } => ErrorCode::Damaged,
+            | StoreError::UnsupportedFormat { .. }
+            | StoreError::UnsupportedFeature { .. } => ErrorCode::Damaged,
             StoreError::Unavailable { .. } => ErrorCode::Unavailable,
             StoreError::Overloaded { .. } => ErrorCode::Throttled,
             StoreError::Internal { .. } => ErrorCode::Internal,

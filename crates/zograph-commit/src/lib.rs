@@ -15,9 +15,10 @@
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
 //! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
 //! | `operations` | The kinds of request, and how each is decided |
-//! | `heads` | The head tracker: reads, checks and upgrades heads |
+//! | `heads` | The head tracker: reads and checks heads |
 //! | `peer` | Calls other processes; the failure detector |
 //! | `log` | Fetches the log, and holds the latest state |
+//! | `upgrade` | Moves a database of an earlier format to this one |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
@@ -63,6 +64,7 @@ mod routing;
 mod state;
 mod statistics;
 mod tokens;
+mod upgrade;
 mod verification;
 
 pub use backup::{BackupOptions, BackupReport};
@@ -78,7 +80,6 @@ pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
     PinHolder, Receipt, Rewrite, compute_digest,
 };
-pub use heads::UpgradeReport;
 pub use identity::{register_branch, reserve_database_id};
 pub use jobs::{Job, JobStart};
 pub use key_generator::KeyGenerator;
@@ -98,5 +99,6 @@ pub use state::{
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use tokens::TOKENS_KEY;
+pub use upgrade::UpgradeReport;
 pub use verification::VerificationReport;
 pub use zograph_cluster::{Lane, Transport, TransportError};

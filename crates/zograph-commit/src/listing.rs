@@ -9,7 +9,7 @@ use zograph_store::boxed_future;
 
 use crate::heads::read_head_once;
 use crate::identity::publication::Completion;
-use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, MARKER_PREFIX, list_names};
+use crate::name::{HEADS, LIST_PAGE_SIZE, MARKERS};
 use crate::{BranchName, Error, ErrorCode, Node, Result};
 
 /// The branches that an operation on a whole database works on at once. Most of its time is the
@@ -19,8 +19,6 @@ const MAX_OPEN_STATE_BYTES: u64 = 192 << 20;
 
 /// A listing reads at least this many heads at once, since any of them may be of deleted branches.
 const MIN_READ_AHEAD_COUNT: usize = 100;
-const MAX_LISTED_NAME_COUNT: usize = 16 * LIST_PAGE_SIZE;
-
 /// Bounds the memory of the branches that an operation on a whole database has open.
 pub struct BranchQueue(Semaphore);
 
@@ -67,8 +65,12 @@ impl Node {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<BranchName>> {
-        let mut names = self.list_names_with_losses(after, limit).await?;
-        names.sort_by(|(left, _), (right, _)| left.head_key().cmp(right.head_key()));
+        let mut names = self.list_names_with_losses().await?;
+        let after = BranchName::format_key("", after.unwrap_or_default());
+        names.retain(|(name, _)| name.get_escaped_name() > after.as_str());
+        names
+            .sort_by(|(left, _), (right, _)| left.get_escaped_name().cmp(right.get_escaped_name()));
+        names.dedup();
         Ok(names.into_iter().map(|(name, _)| name).take(limit).collect())
     }
 
@@ -76,7 +78,7 @@ impl Node {
     /// branch. What such a branch needs of the others is unknown.
     #[boxed_future]
     pub async fn check_heads_exist(&self) -> Result<()> {
-        let names = self.list_names_with_losses(None, usize::MAX).await?;
+        let names = self.list_names_with_losses().await?;
         match names.into_iter().find_map(|(_, loss)| loss) {
             Some(error) => Err(error),
             None => {
@@ -95,12 +97,8 @@ impl Node {
         }
     }
 
-    /// Lists the first `limit` heads, and the names in their range whose head is lost, with the error.
-    async fn list_names_with_losses(
-        &self,
-        after: Option<&str>,
-        limit: usize,
-    ) -> Result<Vec<(BranchName, Option<Error>)>> {
+    /// Lists the names that have a head, and those whose head is lost, with the error.
+    async fn list_names_with_losses(&self) -> Result<Vec<(BranchName, Option<Error>)>> {
         if let Completion::Backup(_) | Completion::Missing =
             self.context.identity.copy_status.get_completion()
         {
@@ -108,15 +106,11 @@ impl Node {
             self.check_database().await?;
         }
         let pending = self.context.identity.copy_status.get_pending_objects();
-        let list = |prefix| list_names(self.store(), prefix, after, limit);
-        let (mut heads, mut markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
-        pending.add_names(&mut heads, after, limit);
+        let (mut heads, mut markers) =
+            futures::try_join!(HEADS.list_names(self.store()), MARKERS.list_names(self.store()))?;
+        heads.extend(pending.list_names());
         let head_keys: BTreeSet<_> = heads.iter().map(BranchName::head_key).collect();
-        let last_key = head_keys.last().filter(|_| heads.len() == limit);
-        markers.retain(|name| {
-            !head_keys.contains(name.head_key())
-                && last_key.is_none_or(|&key| name.head_key() < key)
-        });
+        markers.retain(|name| !head_keys.contains(name.head_key()));
         let mut names: Vec<_> = heads.into_iter().map(|name| (name, None)).collect();
         for name in markers {
             // The head may have been created between the two listings.
@@ -148,32 +142,25 @@ impl Node {
         deadline: Option<Instant>,
     ) -> Result<BranchPage> {
         self.check_heads_of_format_1().await?;
-        let (mut after, mut page) = (after.map(str::to_owned), BranchPage::default());
+        let mut names = self.list_branch_names(after, usize::MAX).await?;
+        names.retain(|name| is_selected(name.as_str()));
+        let (mut page, mut remainder) = (BranchPage::default(), &names[..]);
         let mut name_count = limit.saturating_add(1).clamp(MIN_READ_AHEAD_COUNT, LIST_PAGE_SIZE);
-        loop {
-            let mut names = self.list_branch_names(after.as_deref(), name_count).await?;
-            after = names.get(name_count - 1).map(BranchName::to_string);
-            names.retain(|name| is_selected(name.as_str()));
-            let mut chunks = names.chunks(LIST_PAGE_SIZE);
-            while let Some(chunk) = chunks.next() {
-                let described = try_join_all(chunk.iter().map(|name| self.describe_branch(name)));
-                page.branches.extend(described.await?.into_iter().flatten());
-                if page.branches.len() > limit {
-                    page.branches.truncate(limit);
-                    page.last_name = page.branches.last().map(|branch| branch.name.clone());
-                    return Ok(page);
-                }
-                let has_more_names = after.is_some() || chunks.len() > 0;
-                if has_more_names && deadline.is_some_and(|deadline| deadline <= Instant::now()) {
-                    page.last_name = chunk.last().map(BranchName::to_string);
-                    return Ok(page);
-                }
+        while !remainder.is_empty() {
+            let chunk = remainder.split_off(..name_count.min(remainder.len())).unwrap_or_default();
+            let described = try_join_all(chunk.iter().map(|name| self.describe_branch(name)));
+            page.branches.extend(described.await?.into_iter().flatten());
+            if page.branches.len() > limit {
+                page.branches.truncate(limit);
+                page.last_name = page.branches.last().map(|branch| branch.name.clone());
+                return Ok(page);
             }
-            if after.is_none() {
-                break;
+            if !remainder.is_empty() && deadline.is_some_and(|deadline| deadline <= Instant::now())
+            {
+                page.last_name = chunk.last().map(BranchName::to_string);
+                return Ok(page);
             }
-            // Some stores read the whole directory for each listing.
-            name_count = (name_count * 2).min(MAX_LISTED_NAME_COUNT);
+            name_count = (name_count * 2).min(LIST_PAGE_SIZE);
         }
         if page.branches.is_empty() {
             // An emptied store lists no name at all.

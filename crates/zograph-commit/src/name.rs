@@ -12,8 +12,58 @@ use crate::{Error, ErrorCode, Result, compute_digest};
 /// The branch that every database has.
 pub const MAIN_BRANCH: &str = "main";
 
-pub(crate) const HEAD_PREFIX: &str = "heads/";
-pub(crate) const MARKER_PREFIX: &str = "branch-names/";
+/// The keys of one object of each branch name.
+pub(crate) struct KeySpace {
+    /// Holds the object of `main`, and in formats 1 and 2 those of all names.
+    pub(crate) flat_prefix: &'static str,
+    /// Holds the others, under one more digit, because stores limit the requests per prefix.
+    pub(crate) sharded_prefix: &'static str,
+}
+
+pub(crate) const HEADS: KeySpace =
+    KeySpace { flat_prefix: "heads/", sharded_prefix: "branch-heads/" };
+pub(crate) const MARKERS: KeySpace =
+    KeySpace { flat_prefix: "branch-names/", sharded_prefix: "branch-markers/" };
+
+impl KeySpace {
+    fn format_key(&self, name: &str, owner: OwnerId) -> String {
+        if name == MAIN_BRANCH {
+            return BranchName::format_key(self.flat_prefix, name);
+        }
+        BranchName::format_key(&format!("{}{:x}/", self.sharded_prefix, owner.0[0] >> 4), name)
+    }
+
+    /// The inverse of [`format_key`](Self::format_key).
+    fn parse_key(&self, key: &str) -> Option<BranchName> {
+        let name = BranchName::parse_key("", key.rsplit_once('/')?.1)?;
+        (self.format_key(&name.text, name.owner) == key).then_some(name)
+    }
+
+    /// Lists the names that have an object, in the order of [`BranchName::get_escaped_name`].
+    #[boxed_future]
+    pub(crate) async fn list_names(&self, store: &Store) -> Result<Vec<BranchName>> {
+        let main_key = BranchName::format_key(self.flat_prefix, MAIN_BRANCH);
+        let (main, others) = futures::try_join!(
+            store.list_page(&main_key, None, 1),
+            store.list(self.sharded_prefix)
+        )?;
+        let mut names =
+            Vec::from_iter(main.iter().chain(&others).filter_map(|it| self.parse_key(&it.key)));
+        names.sort_by(|left, right| left.get_escaped_name().cmp(right.get_escaped_name()));
+        Ok(names)
+    }
+
+    /// Returns the key of some name's object, in any format.
+    pub(crate) async fn find_any_key(&self, store: &Store) -> Result<Option<String>> {
+        let list_first = |prefix| store.list_page(prefix, None, 1);
+        let (flat, sharded) =
+            futures::try_join!(list_first(self.flat_prefix), list_first(self.sharded_prefix))?;
+        let is_valid = |key: &String| {
+            BranchName::parse_key(self.flat_prefix, key).is_some() || self.parse_key(key).is_some()
+        };
+        Ok(flat.into_iter().chain(sharded).map(|object| object.key).find(is_valid))
+    }
+}
 
 /// Leaves room for a temporary suffix within the 255 bytes of a file name.
 const MAX_ESCAPED_NAME_BYTES: usize = 220;
@@ -36,15 +86,16 @@ impl BranchName {
             let message = "branch must be non-empty text without control characters";
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let head_key = Self::format_key(HEAD_PREFIX, text);
-        if head_key.len() > HEAD_PREFIX.len() + MAX_ESCAPED_NAME_BYTES {
+        let owner = OwnerId(compute_digest(text));
+        let name = Self { text: text.to_owned(), head_key: HEADS.format_key(text, owner), owner };
+        if name.get_escaped_name().len() > MAX_ESCAPED_NAME_BYTES {
             let message = format!(
                 "branch exceeds {MAX_ESCAPED_NAME_BYTES} bytes, where each byte other than \
                  a-z, 0-9, '-' and '_' counts as 3"
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        Ok(Self { text: text.to_owned(), head_key, owner: OwnerId(compute_digest(text)) })
+        Ok(name)
     }
 
     /// Escapes upper case too, so that names stay distinct on case-insensitive file systems.
@@ -61,7 +112,7 @@ impl BranchName {
 
     /// The inverse of [`head_key`](Self::head_key); `None` for any key that it cannot produce.
     pub fn parse_head_key(key: &str) -> Option<Self> {
-        Self::parse_key(HEAD_PREFIX, key)
+        HEADS.parse_key(key)
     }
 
     /// The inverse of [`format_key`](Self::format_key).
@@ -75,12 +126,17 @@ impl BranchName {
             bytes.extend(rest.bytes());
         }
         let name = Self::new(str::from_utf8(&bytes).ok()?).ok()?;
-        (name.head_key[HEAD_PREFIX.len()..] == *escaped_name).then_some(name)
+        (name.get_escaped_name() == escaped_name).then_some(name)
     }
 
     /// The name as the user wrote it.
     pub fn as_str(&self) -> &str {
         &self.text
+    }
+
+    /// The name as the last segment of a key. Listings are in this order.
+    pub(crate) fn get_escaped_name(&self) -> &str {
+        self.head_key.rsplit('/').next().unwrap_or_default()
     }
 
     /// The owner of the files that this branch writes.
@@ -95,7 +151,7 @@ impl BranchName {
 
     /// The key of the marker, which proves that the name has had a head.
     pub fn format_marker_key(&self) -> String {
-        Self::format_key(MARKER_PREFIX, &self.text)
+        MARKERS.format_key(&self.text, self.owner)
     }
 
     /// The prefix of all intents of the branch.
@@ -133,24 +189,9 @@ pub(crate) fn format_intent_prefix(owner: OwnerId) -> String {
 /// The largest page of a store's listing.
 pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 
-/// Lists up to `limit` names that have an object under `prefix`, in key order.
+/// Lists the names that have an object directly under `prefix`, in key order.
 #[boxed_future]
-pub(crate) async fn list_names(
-    store: &Store,
-    prefix: &str,
-    after: Option<&str>,
-    limit: usize,
-) -> Result<Vec<BranchName>> {
-    let mut start_after = after.map(|name| BranchName::format_key(prefix, name));
-    let mut names = Vec::new();
-    while names.len() < limit {
-        let page_size = limit - names.len();
-        let mut page = store.list_page(prefix, start_after.as_deref(), page_size).await?;
-        names.extend(page.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)));
-        if page.len() < page_size {
-            break;
-        }
-        start_after = page.pop().map(|object| object.key);
-    }
-    Ok(names)
+pub(crate) async fn list_names(store: &Store, prefix: &str) -> Result<Vec<BranchName>> {
+    let objects = store.list(prefix).await?;
+    Ok(objects.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)).collect())
 }

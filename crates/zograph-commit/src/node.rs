@@ -15,11 +15,12 @@ use zograph_store::{Store, boxed_future};
 use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
 use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
-use crate::heads::{read_database_id, upgrade_database};
+use crate::heads::read_database_id;
 use crate::identity::{Identity, create_missing_database_error};
 use crate::log::retry_after_missing_file;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
+use crate::upgrade::{upgrade_database, upgrade_on_read};
 use crate::{
     Branch, BranchName, DatabaseId, Evaluator, KeyGenerator, NodeOptions, NodeStatistics, Result,
     ThreadPools, UpgradeReport, peer_handler,
@@ -99,6 +100,7 @@ impl Node {
             counters: Counters::default(),
             history,
             identity: Identity::default(),
+            upgrade_on_read: |context| Box::pin(upgrade_on_read(context)),
             is_shut_down: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };
@@ -254,7 +256,7 @@ impl Node {
     }
 
     /// Upgrades the database to this release's format, or finishes an interrupted upgrade. Running
-    /// processes of format 1 stop serving it.
+    /// processes of earlier formats stop serving it.
     pub async fn upgrade_database(&self) -> Result<UpgradeReport> {
         upgrade_database(&self.context).await
     }

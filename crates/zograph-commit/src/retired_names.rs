@@ -13,7 +13,7 @@ use zograph_table::OwnerId;
 
 use crate::identity::publication::read_optional_object;
 use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
-use crate::name::{HEAD_PREFIX, LIST_PAGE_SIZE, format_intent_prefix, list_names};
+use crate::name::{HEADS, LIST_PAGE_SIZE, format_intent_prefix, list_names};
 use crate::{BranchName, Error, Result};
 
 const INTENT_PREFIX: &str = "intents/";
@@ -49,10 +49,9 @@ pub(crate) async fn find_name_use(store: &Store, name: &BranchName) -> Result<Na
 pub(crate) async fn list_retired_names(store: &Store) -> Result<BTreeMap<OwnerId, ObjectInfo>> {
     let mut intents = list_first_intents(store).await?;
     // In this order: a head precedes its intents, and a declaration is deleted after its head's put.
-    for prefix in [UNPUBLISHED_NAME_PREFIX, HEAD_PREFIX] {
-        for name in list_names(store, prefix, None, usize::MAX).await? {
-            intents.remove(&name.owner());
-        }
+    let declared_names = list_names(store, UNPUBLISHED_NAME_PREFIX).await?;
+    for name in declared_names.into_iter().chain(HEADS.list_names(store).await?) {
+        intents.remove(&name.owner());
     }
     Ok(intents)
 }
@@ -64,7 +63,11 @@ pub(crate) fn format_lost_head_key(owner: OwnerId) -> String {
 /// Format 1 had no markers, so a name without a head was lost and not given up. This writes the
 /// equivalent of its marker, by the name's hash.
 pub(crate) async fn mark_lost_heads(store: &Store) -> Result<()> {
-    for owner in list_retired_names(store).await?.into_keys() {
+    let mut intents = list_first_intents(store).await?;
+    for name in list_names(store, HEADS.flat_prefix).await? {
+        intents.remove(&name.owner());
+    }
+    for owner in intents.into_keys() {
         store.put_immutable(&format_lost_head_key(owner), encode_object(&())).await?;
     }
     Ok(())
@@ -79,7 +82,7 @@ pub(crate) async fn list_lost_owners(store: &Store) -> Result<Vec<OwnerId>> {
     }
     let mut keys: BTreeSet<_> = markers.into_iter().map(|marker| marker.key).collect();
     // A marker stays after its head is put back, and a listing of all intents is expensive.
-    for name in list_names(store, HEAD_PREFIX, None, usize::MAX).await? {
+    for name in HEADS.list_names(store).await? {
         keys.remove(&format_lost_head_key(name.owner()));
     }
     if keys.is_empty() {

@@ -1,4 +1,6 @@
-//! The envelope of metadata objects: magic, format version, postcard body and checksum.
+//! The envelope of metadata objects: magic, format version, body and checksum.
+//!
+//! The body is postcard up to version 2, and has [tagged fields](crate::Tagged) from version 3 on.
 
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, Error};
@@ -8,18 +10,22 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Result, StoreError};
 
 /// The version of the stored format that this release writes. It reads every earlier one too.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
+
+/// The version in the envelope of a postcard body. Stored hashes cover it, so it never changes.
+const POSTCARD_VERSION: u16 = 2;
 
 const MAGIC: [u8; 4] = *b"ZOGR";
+const ENVELOPE_BYTES: usize = MAGIC.len() + size_of::<u16>() + size_of::<u64>();
 
-/// Encodes `value` as a checksummed object.
+/// Encodes `value` as a checksummed object with a postcard body.
 ///
 /// # Panics
 ///
 /// If the `Serialize` implementation of `T` fails or needs a self-describing format. That depends
 /// on the type alone, and writing a partial object instead would corrupt the store.
 pub fn encode_object<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    encode_object_in_format(FORMAT_VERSION, value)
+    encode_object_in_format(POSTCARD_VERSION, value)
 }
 
 /// Like [`encode_object`], for a `value` whose type has the layout of `format_version`.
@@ -28,12 +34,23 @@ pub fn encode_object<T: Serialize + ?Sized>(value: &T) -> Bytes {
 ///
 /// As [`encode_object`] does.
 pub fn encode_object_in_format<T: Serialize + ?Sized>(format_version: u16, value: &T) -> Bytes {
-    let mut buffer = Vec::with_capacity(256);
+    write_envelope(format_version, 256, |buffer| {
+        postcard::to_extend(value, buffer).unwrap_or_else(|error| {
+            panic!("postcard cannot serialize {}: {error:?}", std::any::type_name::<T>())
+        });
+    })
+}
+
+/// Returns an object whose body `write_body` appends. `body_bytes` is an estimate of its size.
+pub(crate) fn write_envelope(
+    format_version: u16,
+    body_bytes: usize,
+    write_body: impl FnOnce(&mut Vec<u8>),
+) -> Bytes {
+    let mut buffer = Vec::with_capacity(ENVELOPE_BYTES + body_bytes);
     buffer.extend_from_slice(&MAGIC);
     buffer.extend_from_slice(&format_version.to_le_bytes());
-    postcard::to_extend(value, &mut buffer).unwrap_or_else(|error| {
-        panic!("postcard cannot serialize {}: {error:?}", std::any::type_name::<T>())
-    });
+    write_body(&mut buffer);
     let checksum = xxh3_64(&buffer);
     buffer.extend_from_slice(&checksum.to_le_bytes());
     buffer.into()
@@ -42,7 +59,11 @@ pub fn encode_object_in_format<T: Serialize + ?Sized>(format_version: u16, value
 /// Decodes the output of [`encode_object`] of this or an earlier format. `key` names the object in
 /// errors. If the layout of `T` depends on the format, call [`read_format_version`] first.
 pub fn decode_object<T: DeserializeOwned>(key: &str, bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes_exact(open_envelope(key, bytes)?.1)
+    decode_postcard(key, open_envelope(key, bytes)?.1)
+}
+
+pub(crate) fn decode_postcard<T: DeserializeOwned>(key: &str, body: &[u8]) -> Result<T> {
+    postcard::from_bytes_exact(body)
         .map_err(|error| StoreError::damaged(key, format!("cannot decode its body: {error:?}")))
 }
 
@@ -52,7 +73,7 @@ pub fn read_format_version(key: &str, bytes: &[u8]) -> Result<u16> {
 }
 
 /// Returns the format version and the body.
-fn open_envelope<'a>(key: &str, bytes: &'a [u8]) -> Result<(u16, &'a [u8])> {
+pub(crate) fn open_envelope<'a>(key: &str, bytes: &'a [u8]) -> Result<(u16, &'a [u8])> {
     let truncated = || StoreError::damaged(key, format!("it has only {} bytes", bytes.len()));
     let (content, checksum) = bytes.split_last_chunk().ok_or_else(truncated)?;
     let (magic, remainder) = content.split_first_chunk().ok_or_else(truncated)?;
@@ -72,9 +93,14 @@ fn open_envelope<'a>(key: &str, bytes: &'a [u8]) -> Result<(u16, &'a [u8])> {
 }
 
 /// Decodes a count, a position or a time, for `#[serde(deserialize_with)]`.
-///
-/// No database reaches 2^48 of anything. Refusing more here keeps later sums from overflowing.
 pub fn deserialize_counter<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
-    let counter = u64::deserialize(deserializer)?;
-    if counter >> 48 == 0 { Ok(counter) } else { Err(Error::custom("a counter exceeds 2^48")) }
+    check_counter(u64::deserialize(deserializer)?)
+        .ok_or_else(|| Error::custom("a counter exceeds 2^48"))
+}
+
+/// Returns a decoded count, position or time, unless it is 2^48 or more.
+///
+/// No database reaches 2^48 of anything. Refusing more keeps later sums from overflowing.
+pub fn check_counter(counter: u64) -> Option<u64> {
+    (counter >> 48 == 0).then_some(counter)
 }

@@ -19,6 +19,11 @@ pub enum StoreError {
         crate::FORMAT_VERSION
     )]
     UnsupportedFormat { key: String, format_version: u16 },
+    /// The object is intact, but uses an addition to the format that this release lacks.
+    #[error(
+        "object {key} requires the feature {feature:?}, which this release lacks; upgrade zograph"
+    )]
+    UnsupportedFeature { key: String, feature: String },
     /// The request failed or timed out. A put or delete may still take effect.
     #[error("the store is unavailable: {message}")]
     Unavailable { message: String },
@@ -72,7 +77,10 @@ impl StoreError {
     pub fn describes_object(&self) -> bool {
         matches!(
             self,
-            Self::NotFound { .. } | Self::Damaged { .. } | Self::UnsupportedFormat { .. }
+            Self::NotFound { .. }
+                | Self::Damaged { .. }
+                | Self::UnsupportedFormat { .. }
+                | Self::UnsupportedFeature { .. }
         )
     }
 }

@@ -25,6 +25,7 @@ mod runtime;
 mod s3;
 mod statistics;
 mod store;
+mod tagged;
 mod timing;
 mod window;
 
@@ -40,8 +41,8 @@ pub use backend::{
 };
 pub use clock::StoreClock;
 pub use codec::{
-    FORMAT_VERSION, decode_object, deserialize_counter, encode_object, encode_object_in_format,
-    read_format_version,
+    FORMAT_VERSION, check_counter, decode_object, deserialize_counter, encode_object,
+    encode_object_in_format, read_format_version,
 };
 pub use conformance::{ConformanceReport, LatencySummary};
 pub use directory::DirectoryBackend;
@@ -54,6 +55,9 @@ pub use runtime::{Host, Runtime, SeededHost, Task};
 pub use s3::S3Backend;
 pub use statistics::{OperationStatistics, StoreStatistics};
 pub use store::Store;
+pub use tagged::{
+    Tagged, decode_tagged, decode_tagged_body, decode_tagged_or_legacy, encode_tagged,
+};
 pub use timing::{
     CommitterTimes, Phase, RequestTimer, RequestTimes, read_queued_duration,
     record_committer_times, record_follower_times, record_wait, wait_in_phase,

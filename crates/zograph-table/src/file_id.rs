@@ -31,7 +31,8 @@ pub enum FileKind {
 }
 
 impl FileKind {
-    const ALL: [Self; 4] = [Self::Fragment, Self::RunManifest, Self::Checkpoint, Self::Upload];
+    pub(crate) const ALL: [Self; 4] =
+        [Self::Fragment, Self::RunManifest, Self::Checkpoint, Self::Upload];
 
     fn get_extension(self) -> &'static str {
         match self {

@@ -17,7 +17,7 @@ const BOUND_BYTES: usize = 24;
 /// Identifies the visible content of a run. [`Run::with_version`] and [`Run::with_lower_bound`]
 /// derive a different ID, deterministically.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RunId([u8; 16]);
+pub struct RunId(pub [u8; 16]);
 
 impl RunId {
     fn derive(self, operation: &[u8], argument: &[u8]) -> Self {
@@ -75,17 +75,17 @@ pub(crate) enum ManifestLocation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RunDescriptor {
-    id: RunId,
-    namer: FileNamer,
+    pub id: RunId,
+    pub namer: FileNamer,
     #[serde(deserialize_with = "deserialize_counter")]
-    row_count: u64,
+    pub row_count: u64,
     #[serde(deserialize_with = "deserialize_counter")]
-    stored_bytes: u64,
+    pub stored_bytes: u64,
     #[serde(deserialize_with = "deserialize_counter")]
-    fragment_count: u64,
-    max_version: u64,
-    first_key_prefix: Bytes,
-    last_key_prefix: Bytes,
+    pub fragment_count: u64,
+    pub max_version: u64,
+    pub first_key_prefix: Bytes,
+    pub last_key_prefix: Bytes,
     pub manifest: ManifestLocation,
     /// Replaces the version of every row, and that of every manifest entry.
     pub version: Option<u64>,

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use zograph_store::{Runtime, Store, decode_object};
+use zograph_store::{Runtime, Store};
 
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
@@ -157,7 +157,7 @@ impl TableStore {
             ManifestLocation::Inline(ref manifest) => Load::Ready(manifest.clone()),
             ManifestLocation::Stored(file, extent) => {
                 self.load_extent(file, extent, extent.offset, move |_, slice| {
-                    decode_object(&file.to_key(), slice.verify_extent(&extent)?)
+                    Manifest::decode(file, slice.verify_extent(&extent)?)
                 })
             }
         }

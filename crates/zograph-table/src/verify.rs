@@ -8,7 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use xxhash_rust::xxh3::xxh3_128;
-use zograph_store::{TransferWindow, boxed_future, decode_object, encode_object};
+use zograph_store::{TransferWindow, boxed_future, encode_object};
 
 use crate::format::{
     Block, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex, create_damage_error, hash_key,
@@ -111,7 +111,7 @@ impl RunVerifier {
             ManifestLocation::Stored(file, extent) => {
                 let check = async {
                     let slice = self.read_file(*file, extent).await?;
-                    let manifest = decode_object(&file.to_key(), slice.verify_extent(extent)?)?;
+                    let manifest = Manifest::decode(*file, slice.verify_extent(extent)?)?;
                     self.verify_fragments(&manifest).await
                 };
                 self.check_once(encode_object(&(file, extent)), check).await

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zograph_store::{Task, boxed_future, encode_object};
+use zograph_store::{Task, boxed_future, encode_tagged};
 
 use crate::cache::CacheFill;
 use crate::entry::RowRef;
@@ -182,7 +182,7 @@ impl TableStore {
         }
         let file = namer.generate(self.runtime(), FileKind::RunManifest);
         let manifest = Manifest { entries };
-        let bytes = encode_object(&manifest);
+        let bytes = encode_tagged(&manifest);
         let extent = Extent::new(0, &bytes);
         let location = ManifestLocation::Stored(file, extent);
         let run = Run::new(self.runtime(), namer, &manifest.entries, location);

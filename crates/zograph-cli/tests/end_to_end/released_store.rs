@@ -6,8 +6,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use zograph_commit::format::StoredHead;
-use zograph_store::ETag;
+use zograph_commit::format::Head;
 
 use crate::support::{Outcome, create_command, run_command};
 
@@ -34,8 +33,9 @@ async fn copy_fixture(name: &str) -> tempfile::TempDir {
 async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
     let directory = copy_fixture("format-2-operations").await;
     let store = directory.path().join("store");
-    let bytes = std::fs::read(store.join("heads/loading")).unwrap();
-    let head = StoredHead::decode("loading", bytes.into(), ETag(String::new())).unwrap().head;
+    run_on_store(&store, &["upgrade"]).await.into_json();
+    let bytes = std::fs::read(store.join("branch-heads/e/loading")).unwrap();
+    let head = Head::decode("loading", &bytes).unwrap();
     let job_id =
         head.state.control.jobs[0].id.to_text(&zograph_commit::BranchName::new("loading").unwrap());
     run_on_store(&store, &["job", "cancel", &job_id]).await.into_json();
@@ -49,12 +49,6 @@ async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
 async fn a_store_with_a_killed_committer_and_job_opens_whole_and_continues_its_backup() {
     let directory = copy_fixture("format-2-operations").await;
     let [store, backup] = ["store", "backup"].map(|name| directory.path().join(name));
-    let read_head = |name| {
-        let bytes = std::fs::read(store.join("heads").join(name)).unwrap();
-        StoredHead::decode(name, bytes.into(), ETag(String::new())).unwrap().head
-    };
-    assert_eq!((read_head("main").state.version, read_head("main").staged.is_empty()), (5, false));
-    assert_eq!(read_head("loading").state.control.jobs.len(), 1);
 
     let sizes = "MATCH (f:File) WHERE f.size > 1 RETURN f.path ORDER BY f.size";
     assert_eq!(query_rows(&backup, &[], sizes).await, json!([["b"], ["c"]]));

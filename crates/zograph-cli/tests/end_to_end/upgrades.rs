@@ -25,7 +25,7 @@ async fn upgrade_reports_its_branches_and_can_be_repeated() {
     assert!(!store.exists());
     copy_fixture(&store).await;
     let text = run_on_store(&store, &["upgrade"]).await.into_text();
-    assert_eq!(text, "the database has format version 2; upgraded 3 of 3 branches\n");
+    assert_eq!(text, "the database has format version 3; upgraded 3 of 3 branches\n");
     let report = run_on_store(&store, &["upgrade", "--json"]).await.into_json();
     assert_eq!((&report["branch_count"], &report["upgraded_branch_count"]), (&3.into(), &0.into()));
 }

@@ -178,8 +178,7 @@ impl Copier {
             return Ok(());
         }
         // An interrupted backup may have declared such a name while it still had a head.
-        let names =
-            list_names(&self.destination, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
+        let names = list_names(&self.destination, UNPUBLISHED_NAME_PREFIX).await?;
         let names = names.iter().filter(|name| intents.contains_key(&name.owner()));
         let keys = names.map(|name| format_unpublished_name_key(name.as_str())).collect();
         self.destination.delete(keys).await?;

@@ -14,7 +14,7 @@ use crate::collection::Roots;
 use crate::format::{CheckpointRef, StoredHead};
 use crate::identity::publication::{hash_content, read_optional_object};
 use crate::identity::read_marker;
-use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
+use crate::name::{HEADS, MARKERS};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// The head of a name that the destination has had.
@@ -44,8 +44,9 @@ impl Backup {
             };
             Ok::<_, Error>((name.to_string(), PreviousHead { content_hash, stored }))
         };
-        let list = |prefix| list_names(&self.destination, prefix, None, usize::MAX);
-        let (mut names, markers) = futures::try_join!(list(HEAD_PREFIX), list(MARKER_PREFIX))?;
+        let store = &self.destination;
+        let (mut names, markers) =
+            futures::try_join!(HEADS.list_names(store), MARKERS.list_names(store))?;
         names.extend(markers.into_iter().filter(|_| has_backup));
         names.sort_unstable_by(|left, right| left.as_str().cmp(right.as_str()));
         names.dedup();

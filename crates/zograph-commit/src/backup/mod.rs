@@ -14,6 +14,7 @@ mod copier;
 mod cut;
 mod destination;
 mod repair;
+mod upgrade;
 mod uploader;
 
 use std::collections::BTreeSet;
@@ -240,6 +241,7 @@ impl Backup {
         if is_retry {
             self.check_destination_id().await?;
         }
+        self.upgrade_destination().await?;
         if self.options.rescan {
             self.repair_state().await?;
         }
@@ -376,7 +378,7 @@ impl Backup {
             });
         }
         for (name, stored) in &cut {
-            let bytes = encode_object(&stored.head.to_copy(self.copy_id));
+            let bytes = stored.head.to_copy(self.copy_id).encode();
             let old_hash = previous.get(name).and_then(|previous| previous.content_hash);
             let is_replaced = self.options.rescan || old_hash != Some(hash_content(&bytes));
             if is_replaced {
@@ -464,7 +466,7 @@ impl Backup {
                 return Ok(0);
             }
             // Each deletion then requires a head of this copy that continues the published one.
-            let bytes = encode_object(&stored.head.to_copy(self.copy_id));
+            let bytes = stored.head.to_copy(self.copy_id).encode();
             branch.0.heads.observe_head_object(bytes, ETag(String::new()), 0)?;
             delete_unreachable_objects(&Roots::load(&branch, stored.clone()).await?).await
         };

@@ -8,9 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{FileId, KeyRange, Run, ScanOptions};
 
-use crate::format::{
-    Bounds, CheckpointRef, IntentIndex, Pin, SEGMENT_TREE, Segment, StoredHead, decode_row,
-};
+use crate::format::{Bounds, CheckpointRef, IntentIndex, Pin, SEGMENT_TREE, Segment, StoredHead};
 use crate::{Branch, Error, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 16;
@@ -69,7 +67,7 @@ impl Snapshot {
         let scanner = self.scan(SEGMENT_TREE, keys, options);
         let segments = stream::try_unfold(scanner, |mut scanner| async move {
             let Some(entry) = scanner.next().await? else { return Ok(None) };
-            Ok(Some((decode_row("segment", &entry.value.unwrap_or_default())?, scanner)))
+            Ok(Some((Segment::decode(&entry.value.unwrap_or_default())?, scanner)))
         });
         segments.boxed()
     }
@@ -146,7 +144,7 @@ impl Roots {
             return Ok(self.create_tail(position, version));
         }
         let keys = select_segments_after(version, position);
-        let segment = self.snapshot.scan_rows::<Segment>(SEGMENT_TREE, keys, 1).await?.pop();
+        let segment = self.snapshot.find_segment(keys).await?;
         match segment.filter(|segment| get_base_position(segment.base) <= position) {
             Some(segment) => Ok(RetainedRange::from_segment(segment, position, version)),
             None => Err(self.create_gap_error(position)),

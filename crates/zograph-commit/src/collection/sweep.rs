@@ -9,7 +9,8 @@ use super::intent_set::{IntentId, IntentSet};
 use super::listing::scan_pages;
 use super::roots::{Roots, get_base_position, select_segments_after};
 use super::{CollectionReport, Collector, format_file_prefix};
-use crate::format::{Epoch, Head, Role, Segment, encode_void_marker};
+use crate::format::legacy::encode_void_marker;
+use crate::format::{Epoch, Head, Role, Segment};
 use crate::{Branch, BranchName, Result};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;

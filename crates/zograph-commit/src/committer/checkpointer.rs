@@ -7,7 +7,7 @@ use futures::TryFutureExt;
 use futures::future::try_join;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
-use zograph_store::{compute_backoff, encode_object};
+use zograph_store::{compute_backoff, encode_object, encode_tagged};
 use zograph_table::{FileKind, FileNamer, Layer};
 
 use super::Committer;
@@ -103,7 +103,7 @@ async fn write_checkpoint(
     let dropped_version = sealed.layout.dropped_version;
     let checkpoint =
         Checkpoint { state: sealed.state.clone(), trees: trees.clone(), dropped_version };
-    committer.scope.store().put_immutable(&file.to_key(), encode_object(&checkpoint)).await?;
+    committer.scope.store().put_immutable(&file.to_key(), encode_tagged(&checkpoint)).await?;
     let control = sealed.get_control();
     let segment = Box::new(Segment {
         base: control.checkpoint,

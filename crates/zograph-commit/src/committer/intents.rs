@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use zograph_store::{StoreError, Task, encode_object};
+use zograph_store::{StoreError, Task, encode_tagged};
 
 use super::Committer;
 use super::sequencer::Group;
@@ -415,7 +415,7 @@ impl IntentPipeline {
         let (epoch, number, time_ms) = (committer.epoch, intent.number, intent.time_ms);
         let encode = move || {
             let batches = shared_batches.iter().map(|shared| shared.get_encoded()).collect();
-            encode_object(&Intent { epoch, number, time_ms, batches })
+            encode_tagged(&Intent { epoch, number, time_ms, batches })
         };
         async move {
             let body = if is_large {

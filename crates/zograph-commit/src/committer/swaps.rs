@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use zograph_store::{SwapOutcome, Task, encode_object};
+use zograph_store::{SwapOutcome, Task};
 
 use super::Committer;
 use crate::Counter;
@@ -204,7 +204,7 @@ async fn send_swap(
 ) -> Option<(u64, SwapOutcome)> {
     let Committer { scope, heads, .. } = &*committer;
     heads.ensure_marker(&current.head).await.ok()?;
-    let (bytes, sequence) = (encode_object(&head), current.head.sequence);
+    let (bytes, sequence) = (head.encode(), current.head.sequence);
     let key = scope.name().head_key();
     let outcome = scope.store().swap(key, bytes.clone(), Some(&current.etag)).await;
     if is_hedge {

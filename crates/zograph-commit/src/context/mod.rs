@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -54,6 +55,8 @@ pub(crate) struct Context {
     pub(crate) swap_hedge_delay: AdaptiveDelay,
     pub(crate) history: HistoryCache,
     pub(crate) identity: Identity,
+    /// Upgrades a database of an earlier format, or says why this process must not.
+    pub(crate) upgrade_on_read: fn(Arc<Context>) -> BoxFuture<'static, Result<()>>,
     pub(crate) key_generator: KeyGenerator,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,

@@ -1,9 +1,11 @@
 //! Checkpoints: the runs of every tree at one position of the log.
 
 use serde::{Deserialize, Serialize};
+use zograph_store::{StoreError, decode_tagged_or_legacy};
 use zograph_table::{FileId, Run, TreeId};
 
 use super::LogState;
+use super::legacy::LegacyCheckpoint;
 
 /// Names a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +25,7 @@ pub struct OrderedRun {
 }
 
 /// One tree of a checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CheckpointTree {
     pub id: TreeId,
     /// Newest first.
@@ -35,10 +37,17 @@ pub struct CheckpointTree {
 }
 
 /// The contents of a checkpoint object.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Checkpoint {
     pub state: LogState,
     pub trees: Vec<CheckpointTree>,
     /// The last version that dropped a tree.
     pub dropped_version: u64,
+}
+
+impl Checkpoint {
+    /// Decodes the object at `key`, which may have any format.
+    pub(crate) fn decode(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
+        decode_tagged_or_legacy::<_, LegacyCheckpoint>(key, bytes)
+    }
 }

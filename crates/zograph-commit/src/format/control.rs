@@ -3,29 +3,25 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zograph_store::deserialize_counter;
 use zograph_table::TreeId;
 
 use super::{CheckpointRef, Edit, Record};
 
 /// The state of a branch after the record at `position`, apart from its rows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LogState {
     /// The number of records in the log. Refusals, pins and maintenance take a position too.
-    #[serde(deserialize_with = "deserialize_counter")]
     pub position: u64,
     /// The number of commits in the log.
-    #[serde(deserialize_with = "deserialize_counter")]
     pub version: u64,
     /// The time of the last commit, on the store's clock. It never decreases.
-    #[serde(deserialize_with = "deserialize_counter")]
     pub time_ms: u64,
     /// Shared, because few records change it.
     pub control: Arc<Control>,
 }
 
 /// Liveness, jobs, retention bounds and the checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Control {
     /// False before the branch is created and after it is deleted.
     pub is_live: bool,

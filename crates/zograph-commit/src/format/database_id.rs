@@ -8,13 +8,13 @@ use zograph_store::Runtime;
 /// Distinguishes a database from any other that has had, or will have, the same store URL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseId {
-    nonce: [u8; 16],
-    origin: Origin,
+    pub(super) nonce: [u8; 16],
+    pub(super) origin: Origin,
 }
 
 /// How a database got its ID.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-enum Origin {
+pub(super) enum Origin {
     #[default]
     Creation,
     Upgrade,

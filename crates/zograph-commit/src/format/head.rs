@@ -5,21 +5,18 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{ETag, StoreError, decode_object, deserialize_counter, read_format_version};
+use zograph_store::{ETag, StoreError, decode_tagged, encode_tagged};
 use zograph_table::TreeId;
 
 use super::{
     Batch, DatabaseId, Edit, IntentIndex, IntentRef, LogState, MAX_TREE_COUNT, Record,
-    StagedIntent, is_system_tree,
+    is_system_tree,
 };
 use super::{Receipt, Reply};
 use crate::ErrorCode;
 
 /// The limits on trees, jobs, replies and intents together keep a head below this size.
 pub const MAX_HEAD_BYTES: usize = 64 * 1024;
-
-/// A head stages at most this many intents. Later ones wait until they are durable.
-pub const MAX_STAGED_INTENTS: usize = 16;
 
 /// Replies and table versions share the head's space: a version takes up to 20 bytes, and a reply
 /// half as much again.
@@ -104,29 +101,22 @@ pub(crate) fn unpack_result(packed_result: u64) -> Bytes {
 }
 
 /// The contents of a head object. No two are equal, because `sequence` and `epoch` never repeat.
-///
-/// An upgrade from format 1 gives a field its value in [`Head::default`]; see `head_format_1`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Head {
     pub database_id: DatabaseId,
     /// The number of swaps applied to this head.
-    #[serde(deserialize_with = "deserialize_counter")]
     pub sequence: u64,
     pub epoch: Epoch,
     /// The epochs just before `epoch`, oldest first. They identify the history of this head.
     pub(super) earlier_epochs: VecDeque<Epoch>,
     pub role: Role,
-    /// The confirmed state. Every other field but `staged` describes it too.
+    /// The published state.
     pub state: LogState,
     /// The version of the last change of every user tree.
     pub tree_versions: BTreeMap<TreeId, u64>,
     /// The published intents since the checkpoint.
     pub intents: IntentIndex,
-    /// The intents beyond `state` that an earlier release has named before they were durable. The
-    /// upgrade resolves them before the head is used.
-    pub staged: Vec<StagedIntent>,
     /// No intent of `epoch` with a lower number holds a record beyond the confirmed state.
-    #[serde(deserialize_with = "deserialize_counter")]
     pub next_intent_number: u64,
     /// The swap sequence, the attempt's tag and the reply, oldest first.
     pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
@@ -150,12 +140,7 @@ impl fmt::Display for Epoch {
 impl StoredHead {
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {
-        if read_format_version(key, &bytes)? == 1 {
-            return Err(StoreError::damaged(key, "it has format version 1"));
-        }
-        let head: Head = decode_object(key, &bytes)?;
-        head.check_consistency(key)?;
-        Ok(Self { head, etag, bytes })
+        Ok(Self { head: Head::decode(key, &bytes)?, etag, bytes })
     }
 }
 
@@ -171,7 +156,6 @@ impl Default for Head {
             state: LogState::default(),
             tree_versions: BTreeMap::new(),
             intents: IntentIndex::default(),
-            staged: Vec::new(),
             next_intent_number: 0,
             replies: VecDeque::new(),
         }
@@ -179,27 +163,36 @@ impl Default for Head {
 }
 
 impl Head {
+    /// Decodes the object at `key`, which must have format 3.
+    pub fn decode(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
+        let head: Self = decode_tagged(key, bytes)?;
+        head.check_consistency(key).map(|()| head)
+    }
+
+    /// Encodes the head as an object.
+    pub fn encode(&self) -> Bytes {
+        encode_tagged(self)
+    }
+
     /// The state of a name of the database `database_id` before its first swap.
     pub(crate) fn new(database_id: DatabaseId) -> Self {
         Self { database_id, ..Self::default() }
     }
 
-    /// This head for a copy of the database, which has its own ID and no committer. The copy has
-    /// only the confirmed state.
+    /// This head for a copy of the database, which has its own ID and no committer.
     #[must_use]
     pub fn to_copy(&self, database_id: DatabaseId) -> Self {
         let role = Role::Vacant { is_contended: false };
-        Self { database_id, role, staged: Vec::new(), replies: VecDeque::new(), ..self.clone() }
+        Self { database_id, role, replies: VecDeque::new(), ..self.clone() }
     }
 
-    /// Makes this the first head of `epoch`. Every staged intent must be finished or undone.
+    /// Makes this the first head of `epoch`.
     pub(crate) fn start_epoch(&mut self, epoch: Epoch, role: Role) {
         self.earlier_epochs.extend((self.sequence > 0).then_some(self.epoch));
         self.earlier_epochs
             .drain(..self.earlier_epochs.len().saturating_sub(MAX_EARLIER_EPOCH_COUNT));
         (self.sequence, self.epoch, self.role) = (epoch.sequence, epoch, role);
         self.next_intent_number = 0;
-        self.staged.clear();
     }
 
     /// Whether the head that had `sequence` and `epoch` is this one or precedes it; `None` if too
@@ -230,9 +223,6 @@ impl Head {
         let checkpoint_version = control.checkpoint.map_or(0, |checkpoint| checkpoint.version);
         last_position == Some(position)
             && self.epoch.sequence <= self.sequence
-            && self.staged.len() <= MAX_STAGED_INTENTS
-            && (self.staged.is_empty() || matches!(self.role, Role::Held { .. }))
-            && (self.staged.iter()).all(|it| it.last_position > position.max(it.previous_position))
             && (checkpoint_version..=position).contains(&version)
             && (control.get_checkpoint_position()..=position).contains(&control.sealed_position)
             && control.requested_position.max(control.revision) <= position
@@ -285,7 +275,6 @@ impl Head {
             }
         }
         assert_eq!(self.state.position, intent.last_position, "the intent ends elsewhere");
-        self.staged.retain(|staged| staged.last_position > intent.last_position);
         if self.state.control.checkpoint != checkpoint {
             self.trim_intents();
         }

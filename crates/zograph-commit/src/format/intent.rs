@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{Runtime, StoreError, decode_object, deserialize_counter, encode_object};
+use zograph_store::{
+    Runtime, StoreError, decode_tagged_body, decode_tagged_or_legacy, deserialize_counter,
+};
 use zstd::zstd_safe;
 
-use super::record::BorrowedRecord;
-use super::{Epoch, Record, decode_row, encode_row};
+use super::legacy::{self, LegacyIntent};
+use super::messages::{RecordList, encode_records};
+use super::{Epoch, Record};
 use crate::Result;
 
 /// Keys repeat heavily within a batch, so the fastest standard level already gains the most.
@@ -27,11 +30,13 @@ pub struct EncodedBatch {
     #[serde(deserialize_with = "deserialize_counter")]
     pub last_position: u64,
     pub body: Bytes,
+    /// Whether `body` has format 1 or 2.
+    pub is_legacy: bool,
 }
 
 /// One or more consecutive batches. An intent repeats earlier batches that are not yet durable, so
 /// that one slow put delays nothing. It has no effect until a head refers to it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Intent {
     pub epoch: Epoch,
     pub number: u64,
@@ -48,22 +53,13 @@ pub struct IntentRef {
     pub last_position: u64,
 }
 
-/// An intent of a head's own epoch, whose put has started. It holds the positions after
-/// `previous_position` up to `last_position`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StagedIntent {
-    pub number: u64,
-    pub previous_position: u64,
-    pub last_position: u64,
-}
-
 /// The intents that hold a range of the log, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IntentIndex {
     /// The index covers the positions after this one.
-    previous_position: u64,
+    pub(super) previous_position: u64,
     /// Grouped by epoch for size: the number and last position of each intent.
-    epochs: Vec<(Epoch, Vec<(u64, u64)>)>,
+    pub(super) epochs: Vec<(Epoch, Vec<(u64, u64)>)>,
 }
 
 impl Batch {
@@ -78,13 +74,14 @@ impl Batch {
     }
 
     pub(crate) fn encode(&self) -> EncodedBatch {
-        let body = zstd::bulk::compress(&encode_row(&self.records), COMPRESSION_LEVEL)
+        let body = zstd::bulk::compress(&encode_records(&self.records), COMPRESSION_LEVEL)
             .unwrap_or_else(|error| panic!("zstd cannot compress a batch in memory: {error}"));
         EncodedBatch {
             previous_position: self.previous_position,
             last_position: self.get_last_position(),
             // The buffer has the capacity of the uncompressed size.
             body: Bytes::copy_from_slice(&body),
+            is_legacy: false,
         }
     }
 }
@@ -108,8 +105,10 @@ impl EncodedBatch {
         zstd_safe::decompress(&mut buffer, &self.body)
             .map_err(|code| StoreError::damaged(source, zstd_safe::get_error_name(code)))?;
         let buffer = Bytes::from(buffer);
-        let records: Vec<BorrowedRecord<'_>> = decode_row(source, &buffer)?;
-        let records: Vec<_> = records.into_iter().map(|it| it.into_record(&buffer)).collect();
+        let records = match self.is_legacy {
+            true => legacy::decode_records(source, &buffer)?,
+            false => decode_tagged_body::<RecordList>(source, buffer)?.0,
+        };
         if self.last_position.checked_sub(self.previous_position) != Some(records.len() as u64) {
             return Err(StoreError::damaged(source, "a batch has the wrong number of records"));
         }
@@ -137,23 +136,10 @@ pub(crate) async fn decode_batches(
     }
 }
 
-/// The object that a takeover creates under the name of a missing staged intent, so that the intent
-/// can never become durable. Every intent is larger, so a listing tells them apart.
-pub fn encode_void_marker() -> Bytes {
-    encode_object(&())
-}
-
-impl StagedIntent {
-    /// Whether the intent holds the record after `position`.
-    pub fn extends(&self, position: u64) -> bool {
-        (self.previous_position..self.last_position).contains(&position)
-    }
-}
-
 impl Intent {
     /// Decodes the object at `key`, which must be the intent `number` of `epoch`.
     pub(crate) fn decode(key: &str, bytes: &[u8], epoch: Epoch, number: u64) -> Result<Self> {
-        let intent: Self = decode_object(key, bytes)?;
+        let intent = decode_tagged_or_legacy::<Self, LegacyIntent>(key, bytes)?;
         if (intent.epoch, intent.number) != (epoch, number) {
             return Err(StoreError::damaged(key, "it holds another intent").into());
         }

@@ -1,11 +1,15 @@
-//! The stored objects and system rows. Field and variant order is part of the format.
+//! The stored objects and system rows.
+//!
+//! `messages` has the tagged fields of format 3, and `legacy` the layouts before it. System rows other
+//! than segments are postcard, so the order of their fields and variants is part of the format.
 
 mod checkpoint;
 mod control;
 mod database_id;
 mod head;
-mod head_format_1;
 mod intent;
+pub(crate) mod legacy;
+mod messages;
 mod record;
 mod reply;
 mod system;
@@ -13,12 +17,10 @@ mod system;
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
 pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
 pub use database_id::DatabaseId;
-pub use head::{Epoch, Head, MAX_HEAD_BYTES, MAX_STAGED_INTENTS, Role, StoredHead};
+pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
 pub(crate) use head::{ShortReply, unpack_result};
 pub(crate) use intent::{BLOCKING_BATCH_BYTES, decode_batches};
-pub use intent::{
-    Batch, EncodedBatch, Intent, IntentIndex, IntentRef, StagedIntent, encode_void_marker,
-};
+pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
 pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
 pub use reply::Receipt;
 pub(crate) use reply::{AttemptId, Reply};

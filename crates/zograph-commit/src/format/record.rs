@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::{StoreError, deserialize_counter};
+use zograph_store::StoreError;
 use zograph_table::encoding::{read_slice, write_slice};
 use zograph_table::{Run, RunId, TreeId};
 
@@ -10,7 +10,7 @@ use super::{AttemptId, Reply};
 use super::{Bounds, CheckpointRef, JobId, JobProgress, OpenJob, OrderedRun};
 
 /// The effects of one request. A refusal has none, but still waits for its record to be published.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub struct Record {
     /// Present if the record takes a version.
     pub commit: Option<CommitInfo>,
@@ -21,26 +21,8 @@ pub struct Record {
     pub(crate) reply: Option<(AttemptId, Reply)>,
 }
 
-/// A [`Record`] whose rows remain in the buffer that it is decoded from.
-#[derive(Deserialize)]
-pub(super) struct BorrowedRecord<'a> {
-    commit: Option<CommitInfo>,
-    edits: Vec<Edit>,
-    #[serde(borrow)]
-    changes: Vec<(TreeId, &'a [u8])>,
-    reply: Option<(AttemptId, Reply)>,
-}
-
-impl BorrowedRecord<'_> {
-    pub(super) fn into_record(self, buffer: &Bytes) -> Record {
-        let Self { commit, edits, changes, reply } = self;
-        let share_rows = |(tree, rows)| Changes { tree, rows: buffer.slice_ref(rows) };
-        Record { commit, edits, changes: changes.into_iter().map(share_rows).collect(), reply }
-    }
-}
-
 /// What the write-ID index and the commit log keep of a commit.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CommitInfo {
     pub write_id: String,
     pub digest: [u8; 16],
@@ -48,18 +30,17 @@ pub struct CommitInfo {
     pub request_nonce: u64,
     pub author: Option<String>,
     pub message: Option<String>,
-    #[serde(deserialize_with = "deserialize_counter")]
     pub time_ms: u64,
     pub details: Bytes,
     pub result: Bytes,
 }
 
 /// Row changes of one tree, kept encoded so that memtables can share one buffer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Changes {
     pub tree: TreeId,
     /// Concatenated `(key, optional value)` pairs in key order.
-    rows: Bytes,
+    pub(super) rows: Bytes,
 }
 
 /// Runs that a commit adds to a tree by reference.
@@ -85,7 +66,7 @@ pub struct Rewrite {
 }
 
 /// A change to anything other than individual rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Edit {
     Bulk(BulkEdit),
     /// Creates or deletes the branch. Deleting drops every user tree.

@@ -17,7 +17,7 @@ pub struct Receipt {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct AttemptId(u128);
+pub(crate) struct AttemptId(pub(super) u128);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Reply {

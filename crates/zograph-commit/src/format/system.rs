@@ -3,9 +3,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::StoreError;
+use zograph_store::{StoreError, decode_tagged};
 use zograph_table::{Run, TreeId};
 
+use super::legacy::LegacySegment;
 use super::{CheckpointRef, IntentIndex};
 
 /// Maps a write ID to its [`WriteRecord`].
@@ -131,6 +132,14 @@ impl LogEntry {
 }
 
 impl Segment {
+    /// Decodes a row, which is a whole object since format 3. An earlier row starts with the flag of `base`.
+    pub fn decode(row: &[u8]) -> Result<Self, StoreError> {
+        match row.first() {
+            Some(0 | 1) => decode_row::<LegacySegment>("segment", row).map(Into::into),
+            _ => decode_tagged("segment", row),
+        }
+    }
+
     /// The key of the segment that ends at `version` and `position`.
     pub fn encode_key(version: u64, position: u64) -> Bytes {
         [version.to_be_bytes(), position.to_be_bytes()].concat().into()

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use zograph_store::{StoreError, boxed_future, read_format_version};
 
 use super::HeadTracker;
@@ -11,7 +11,7 @@ use crate::context::{BranchScope, Context};
 use crate::format::{DatabaseId, Head, StoredHead};
 use crate::identity::publication::read_optional_object;
 use crate::identity::{Continuity, create_missing_database_error, read_marker};
-use crate::name::HEAD_PREFIX;
+use crate::name::HEADS;
 use crate::retired_names::format_lost_head_key;
 use crate::{BranchName, Error, MAIN_BRANCH, Result};
 
@@ -97,6 +97,10 @@ impl HeadTracker {
     /// fails if the store no longer holds this process's database.
     #[boxed_future]
     pub(crate) async fn find_head_evidence(&self) -> Result<Option<String>> {
+        if !self.is_main() && self.scope.context.identity.get_database_id().is_none() {
+            // The markers are at their keys only once the database has been upgraded.
+            read_database_id(&self.scope.context).await?;
+        }
         let marker = read_marker(self.scope.store(), self.scope.name());
         let loss = self.find_loss_in_format_1();
         let (marker, loss, other_evidence) = futures::try_join!(marker, loss, async {
@@ -124,24 +128,23 @@ impl HeadTracker {
         Ok(marker.map(|_| format!("{key} exists")))
     }
 
-    /// Covers a database of format 1, which has no markers. An intent of format 2 proves nothing:
+    /// Covers a database of format 1, which has no markers. An intent of a later format proves nothing:
     /// a committer writes one before its swap can tell that the database was deleted.
     async fn find_database_evidence(&self) -> Result<Option<String>> {
         if let Some(id) = self.scope.context.identity.get_database_id() {
             return Ok(Some(format!("this process has opened database {id}")));
         }
         let (store, intent_prefix) = (self.scope.store(), self.scope.name().format_intent_prefix());
-        let (heads, intents) = futures::try_join!(
-            store.list_page(HEAD_PREFIX, None, 1),
-            store.list_page(&intent_prefix, None, 1)
+        let (mut evidence, intents) = futures::try_join!(
+            HEADS.find_any_key(store),
+            store.list_page(&intent_prefix, None, 1).err_into()
         )?;
-        let mut evidence = heads.first().filter(|it| BranchName::parse_head_key(&it.key).is_some());
-        if let (None, Some(intent)) = (evidence, intents.first())
+        if let (None, Some(intent)) = (&evidence, intents.first())
             && read_format_version(&intent.key, &store.get(&intent.key).await?.bytes) == Ok(1)
         {
-            evidence = Some(intent);
+            evidence = Some(intent.key.clone());
         }
-        Ok(evidence.map(|object| format!("{} exists", object.key)))
+        Ok(evidence.map(|key| format!("{key} exists")))
     }
 
     /// Checks the marker that must exist once `head` has a record.

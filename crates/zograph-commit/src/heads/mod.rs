@@ -3,7 +3,6 @@
 mod coalescer;
 mod integrity;
 mod recovery;
-mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,15 +11,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
-use zograph_store::{ETag, Object, StoreError, boxed_future, read_format_version};
+use zograph_store::{ETag, Object, StoreError, boxed_future};
 
 pub(crate) use coalescer::Coalescer;
 pub(crate) use integrity::{read_database_id, read_head_once};
 pub(crate) use recovery::Recovery;
-pub use upgrade::UpgradeReport;
-pub(crate) use upgrade::upgrade_database;
 
 use crate::context::BranchScope;
+use crate::format::legacy::needs_upgrade;
 use crate::format::{Epoch, Head, StoredHead};
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
@@ -250,14 +248,11 @@ impl HeadTracker {
 
     async fn fetch_and_observe_head(&self, is_hedged: bool) -> Result<()> {
         self.check_head_integrity()?;
-        let (key, min_sequence) = (self.scope.name().head_key(), self.guard.get_sequence());
+        let min_sequence = self.guard.get_sequence();
         let object = match self.get_head_object(is_hedged).await? {
-            Some(object) if min_sequence == 0 && Head::needs_upgrade(key, &object.bytes)? => {
-                Box::pin(self.resolve_first_head(Some(object))).await?
-            }
-            Some(object) if read_format_version(key, &object.bytes)? > 1 => Some(object),
+            Some(object) if !self.needs_upgrade(&object.bytes) => Some(object),
             object if min_sequence > 0 => {
-                let state = if object.is_some() { "has format version 1" } else { "is missing" };
+                let state = if object.is_some() { "has an earlier format" } else { "is missing" };
                 let reason = format!("it {state}, although it had sequence {min_sequence}");
                 return Err(self.record_damage(&reason));
             }
@@ -270,7 +265,7 @@ impl HeadTracker {
         self.observe_head_object(object.bytes, object.etag, min_sequence)
     }
 
-    /// Handles an `object` that is missing or has format 1, while this process has seen no head of
+    /// Handles an `object` that is missing or needs an upgrade, while this process has seen no head of
     /// the name. Returns a head of this format, or `None` if the name has never been used.
     async fn resolve_first_head(&self, mut object: Option<Object>) -> Result<Option<Object>> {
         let key = self.scope.name().head_key();
@@ -280,12 +275,19 @@ impl HeadTracker {
             object = self.get_head_object(true).await?;
             let reason = || format!("it is missing, although {evidence}");
             let bytes = &object.as_ref().ok_or_else(|| StoreError::damaged(key, reason()))?.bytes;
-            if read_format_version(key, bytes)? > 1 {
+            if !self.needs_upgrade(bytes) {
                 return Ok(object);
             }
         }
-        self.upgrade_on_read().await?;
+        (self.scope.context.upgrade_on_read)(self.scope.context.clone()).await?;
         Ok(Some(self.scope.store().get(key).await?))
+    }
+
+    /// Whether `bytes` are a head of `main` from before the end of an upgrade.
+    fn needs_upgrade(&self, bytes: &Bytes) -> bool {
+        self.is_main()
+            && self.get_latest().is_none_or(|latest| latest.bytes != bytes)
+            && needs_upgrade(bytes)
     }
 
     async fn get_head_object(&self, is_hedged: bool) -> Result<Option<Object>> {

@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use tokio::time::{sleep, timeout};
-use zograph_store::{StoreError, SwapOutcome, boxed_future, compute_backoff};
+use futures::future::join_all;
+use tokio::time::timeout;
+use zograph_store::boxed_future;
 
 use super::HeadTracker;
 use crate::Result;
 use crate::context::REQUEST_TIMEOUT;
-use crate::format::{Batch, Epoch, Head, Intent, IntentRef, decode_batches, encode_void_marker};
+use crate::format::{Batch, Head, Intent, IntentRef, decode_batches};
 
 /// Intents are looked for this many at a time. Hundreds of processes may probe at once, and each
 /// concurrent get needs a connection.
 const PROBE_WINDOW: u64 = 3;
 const MAX_PROBE_WINDOWS: u64 = 3;
-
-const MAX_VOID_TRIES: u32 = 8;
 
 /// What became of the unconfirmed intents that a takeover found.
 #[derive(Default)]
@@ -31,20 +29,22 @@ impl HeadTracker {
     /// Appends to `head` the intents of its epoch that extend it without a gap. The result holds
     /// only if a swap then replaces exactly the stored head: its committer may still name repeats.
     ///
-    /// A staged intent may be acknowledged, so each one is either read or made void. Missing any
-    /// other is safe: none of its requests has been answered, and their senders try again.
+    /// It looks for unnamed intents besides `staged`, which only an upgrade has. Missing one of those
+    /// is safe: none of its requests has been answered, and their senders try again.
     #[boxed_future]
-    pub(crate) async fn finish_intents(&self, head: &mut Head) -> Result<Recovery> {
-        let resolutions = head.staged.iter().map(|it| self.resolve_intent(head.epoch, it.number));
-        let (staged, unnamed) = futures::join!(try_join_all(resolutions), self.probe_intents(head));
+    pub(crate) async fn finish_intents(
+        &self,
+        head: &mut Head,
+        staged: &[Intent],
+    ) -> Result<Recovery> {
+        let unnamed = self.probe_intents(head).await;
         let oldest_time_ms = self
             .scope
             .store()
             .estimate_clock_ms()
             .saturating_sub(REQUEST_TIMEOUT.as_millis() as u64);
-        let staged = staged?;
         let recent = unnamed.iter().filter(|intent| intent.time_ms >= oldest_time_ms);
-        let candidates: Vec<_> = staged.iter().flatten().chain(recent).collect();
+        let candidates: Vec<_> = staged.iter().chain(recent).collect();
         let mut finished_batches = Vec::new();
         loop {
             let position = head.state.position;
@@ -64,7 +64,7 @@ impl HeadTracker {
         let is_finished = |intent: &&Intent| {
             intent.batches.last().is_some_and(|batch| batch.last_position <= head.state.position)
         };
-        let finished_count = staged.iter().flatten().chain(&unnamed).filter(is_finished).count();
+        let finished_count = staged.iter().chain(&unnamed).filter(is_finished).count();
         let undone_count = staged.len() + unnamed.len() - finished_count;
         Ok(Recovery {
             finished_count: finished_count as u64,
@@ -73,39 +73,13 @@ impl HeadTracker {
         })
     }
 
-    /// Returns a staged intent, or `None` once a void marker has its name.
-    async fn resolve_intent(&self, epoch: Epoch, number: u64) -> Result<Option<Intent>> {
-        let (store, key) = (self.scope.store(), self.scope.name().format_intent_key(epoch, number));
-        let put_latency = self.scope.estimate_put_latency();
-        for try_index in 0..MAX_VOID_TRIES {
-            match store.get(&key).await {
-                Ok(object) if object.bytes == encode_void_marker() => return Ok(None),
-                Ok(object) => return Ok(Some(Intent::decode(&key, &object.bytes, epoch, number)?)),
-                Err(StoreError::NotFound { .. }) => self.check_head_integrity()?,
-                Err(error) => return Err(error.into()),
-            }
-            let put = store.swap(&key, encode_void_marker(), None);
-            match timeout(put_latency * 3 * (try_index + 1), put).await {
-                Ok(SwapOutcome::Applied(_)) => return Ok(None),
-                Ok(SwapOutcome::Rejected) | Err(_) => {}
-                Ok(_) => {
-                    let (base, maximum) = (put_latency / 4, put_latency * 4);
-                    sleep(compute_backoff(self.scope.runtime(), try_index, base, maximum)).await;
-                }
-            }
-        }
-        Err(StoreError::unavailable(format!("the store does not create the void marker {key}"))
-            .into())
-    }
-
-    /// Fetches the intents of `head`'s epoch that come after the staged ones and extend the log.
+    /// Fetches the intents of `head`'s epoch that extend the log.
     async fn probe_intents(&self, head: &Head) -> Vec<Intent> {
         let probe_timeout =
             (self.scope.store().get_median_get_latency() * 5).max(Duration::from_millis(50));
-        let next_number = head.staged.last().map_or(head.next_intent_number, |it| it.number + 1);
         let mut intents = Vec::new();
         for window in 0..MAX_PROBE_WINDOWS {
-            let first_number = next_number + window * PROBE_WINDOW;
+            let first_number = head.next_intent_number + window * PROBE_WINDOW;
             let probes = (first_number..first_number + PROBE_WINDOW).map(|number| async move {
                 let key = self.scope.name().format_intent_key(head.epoch, number);
                 let object =

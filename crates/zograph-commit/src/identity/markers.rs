@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use zograph_store::{Store, StoreError, SwapOutcome, boxed_future, decode_object, encode_object};
 
 use crate::format::DatabaseId;
-use crate::name::{HEAD_PREFIX, MARKER_PREFIX, list_names};
+use crate::name::{HEADS, MARKERS, list_names};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 const MAX_RESERVATION_TRIES: u32 = 12;
@@ -22,11 +22,11 @@ pub(crate) fn format_unpublished_name_key(name: &str) -> String {
 
 /// Deletes the declarations of the names whose markers prove that they have had a head.
 pub(crate) async fn delete_stale_declarations(store: &Store) -> Result<()> {
-    let names = list_names(store, UNPUBLISHED_NAME_PREFIX, None, usize::MAX).await?;
+    let names = list_names(store, UNPUBLISHED_NAME_PREFIX).await?;
     if names.is_empty() {
         return Ok(());
     }
-    let markers = list_names(store, MARKER_PREFIX, None, usize::MAX).await?;
+    let markers = MARKERS.list_names(store).await?;
     let used_names: BTreeSet<_> = markers.iter().map(BranchName::as_str).collect();
     let names = names.iter().map(BranchName::as_str).filter(|name| used_names.contains(name));
     let keys = names.map(format_unpublished_name_key).collect();
@@ -42,8 +42,8 @@ pub async fn register_branch(store: &Store, name: &BranchName, id: DatabaseId) -
 /// `source` in the marker of `main`, so the store is refused as damaged until `main` has a head.
 #[boxed_future]
 pub async fn reserve_database_id(store: &Store, source: DatabaseId) -> Result<DatabaseId> {
-    let heads = store.list_page(HEAD_PREFIX, None, 1).await?;
-    if !heads.is_empty() && read_marker(store, &BranchName::new(MAIN_BRANCH)?).await?.is_none() {
+    let has_head = HEADS.find_any_key(store).await?.is_some();
+    if has_head && read_marker(store, &BranchName::new(MAIN_BRANCH)?).await?.is_none() {
         let message = "the destination store already holds another database";
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }

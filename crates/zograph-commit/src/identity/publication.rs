@@ -18,12 +18,12 @@ use tokio::sync::{Mutex as AsyncMutex, OnceCell};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{
-    ETag, Object, Store, StoreError, SwapOutcome, boxed_future, decode_object, encode_object,
+    ETag, FORMAT_VERSION, Object, Store, StoreError, SwapOutcome, boxed_future, decode_object,
+    encode_object, encode_object_in_format,
 };
 
 use super::delete_stale_declarations;
 use crate::format::Head;
-use crate::name::HEAD_PREFIX;
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 
 const MAX_CONCURRENT_HEADS: usize = 256;
@@ -101,14 +101,9 @@ impl PendingObjects {
         self.0.contains_key(name.head_key())
     }
 
-    /// Makes `names`, the first `limit` stored heads after `after`, those after the replacement.
-    pub(crate) fn add_names(&self, names: &mut Vec<BranchName>, after: Option<&str>, limit: usize) {
-        let after_key = after.map(|name| BranchName::format_key(HEAD_PREFIX, name));
-        let keys = self.0.keys().filter(|key| Some(*key) > after_key.as_ref());
-        names.extend(keys.filter_map(|key| BranchName::parse_head_key(key)));
-        names.sort_by(|left, right| left.head_key().cmp(right.head_key()));
-        names.dedup();
-        names.truncate(limit);
+    /// The names whose heads are replaced.
+    pub(crate) fn list_names(&self) -> impl Iterator<Item = BranchName> {
+        self.0.keys().filter_map(|key| BranchName::parse_head_key(key))
     }
 }
 
@@ -250,7 +245,7 @@ pub(crate) async fn restore_state(
     tokens_hash: Option<u128>,
 ) -> Result<()> {
     let nonce = store.runtime().generate_u64();
-    let bytes = encode_object(&State { generation: 1, nonce, phase: Phase::Complete, tokens_hash });
+    let bytes = encode_state(State { generation: 1, nonce, phase: Phase::Complete, tokens_hash });
     let old_hash = damaged.map(|object| hash_content(&object.bytes));
     Replacement { key: STATE_KEY.to_owned(), old_hash, bytes }.apply(store).await.map(drop)
 }
@@ -364,7 +359,7 @@ async fn apply_parts(store: &Store, state: State, part_count: u64) -> Result<()>
             && let Some(name) = BranchName::parse_head_key(key)
             && name.as_str() != MAIN_BRANCH
         {
-            let id = decode_object::<Head>(key, bytes)?.database_id;
+            let id = Head::decode(key, bytes)?.database_id;
             register_branch(store, &name, id).await?;
         }
         Ok::<_, Error>(())
@@ -404,10 +399,27 @@ fn parse_part_generation(key: &str) -> Option<u64> {
 }
 
 async fn replace_state(store: &Store, old: Option<State>, new: State) -> Result<bool> {
-    let old_hash = old.map(|state| hash_content(&encode_object(&state)));
-    Replacement { key: STATE_KEY.to_owned(), old_hash, bytes: encode_object(&new) }
-        .apply(store)
-        .await
+    let object = read_optional_object(store, STATE_KEY).await?;
+    let current = object.as_ref().map(|it| decode_object(STATE_KEY, &it.bytes)).transpose()?;
+    if current != old {
+        return Ok(current == Some(new));
+    }
+    let old_hash = object.map(|object| hash_content(&object.bytes));
+    Replacement { key: STATE_KEY.to_owned(), old_hash, bytes: encode_state(new) }.apply(store).await
+}
+
+/// The version in the envelope keeps a backup of an earlier format from publishing.
+fn encode_state(state: State) -> Bytes {
+    encode_object_in_format(FORMAT_VERSION, &state)
+}
+
+/// Completes the last backup of an earlier format into `store`, and fences off any other.
+#[boxed_future]
+pub(crate) async fn upgrade_state(store: &Store) -> Result<()> {
+    while let Some(state) = complete_publication(store).await?
+        && !replace_state(store, Some(state), state).await?
+    {}
+    Ok(())
 }
 
 impl Replacement {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use zograph_store::{StoreError, boxed_future, decode_object};
+use zograph_store::{StoreError, boxed_future};
 
 use super::window::{STALL_TIMEOUT, fetch_in_window};
 use crate::context::{BranchScope, LogReservation, Purpose};
@@ -60,8 +60,7 @@ impl LogReader {
     /// Reads a checkpoint object of this branch.
     pub(crate) async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
         let key = reference.file.to_key();
-        let checkpoint: Checkpoint =
-            decode_object(&key, &self.scope.store().get(&key).await?.bytes)?;
+        let checkpoint = Checkpoint::decode(&key, &self.scope.store().get(&key).await?.bytes)?;
         if checkpoint.state.position != reference.position {
             return Err(StoreError::damaged(key, "it holds another checkpoint").into());
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zograph_store::encode_tagged;
 use zograph_table::{Run, TreeId};
 
 use super::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
@@ -74,7 +75,7 @@ impl MaintenanceOperation {
                 }
                 transaction.require_files(checkpoint.file.sequence, None)?;
                 let key = Segment::encode_key(checkpoint.version, checkpoint.position);
-                transaction.put(SEGMENT_TREE, key, encode_row(segment));
+                transaction.put(SEGMENT_TREE, key, encode_tagged(&**segment));
                 transaction.edits.push(Edit::InstallCheckpoint { checkpoint, runs: runs.clone() });
             }
             Self::Rewrite { rewrite, writer } => decide_rewrite(rewrite, *writer, transaction)?,

@@ -7,7 +7,7 @@ use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, OwnerId};
 
 use super::Reader;
-use crate::format::{Batch, CheckpointRef, IntentIndex, SEGMENT_TREE, Segment};
+use crate::format::{Batch, CheckpointRef, IntentIndex, Segment};
 use crate::log::Published;
 use crate::{Counter, Error, ErrorCode, Result, Snapshot};
 
@@ -242,7 +242,7 @@ impl Reader {
             });
         }
         let range = KeyRange { start: Segment::encode_key(version, position), end: None };
-        let segment = latest.snapshot.scan_rows::<Segment>(SEGMENT_TREE, range, 1).await?.pop();
+        let segment = latest.snapshot.find_segment(range).await?;
         let Segment { base, end, intents, .. } = self.check_version(segment, version)?;
         Ok(LogRange {
             base,

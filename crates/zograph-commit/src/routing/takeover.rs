@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
-use zograph_store::{ETag, SwapOutcome, compute_backoff, encode_object};
+use zograph_store::{ETag, SwapOutcome, compute_backoff};
 
 use super::Router;
 use crate::committer::Committer;
@@ -89,7 +89,7 @@ impl Router {
         let (mut recovery, start) = (None, Instant::now());
         if matches!(head.role, Role::Held { .. }) {
             self.heads.ensure_marker(&head).await?;
-            let finished = recovery.insert(self.heads.finish_intents(&mut head).await?);
+            let finished = recovery.insert(self.heads.finish_intents(&mut head, &[]).await?);
             // Checking last keeps the window in which two processes both swap short. A standby's only
             // rival is the last swap of a committer that has exited just now.
             let has_no_rival =
@@ -141,7 +141,7 @@ impl Router {
         head: Head,
         observed: Option<&StoredHead>,
     ) -> Result<Option<Arc<StoredHead>>> {
-        let bytes = encode_object(&head);
+        let bytes = head.encode();
         let (put_latency, start) = (self.scope.estimate_put_latency(), Instant::now());
         for try_index in 0..MAX_SWAP_TRIES {
             // A read since may have found the same head under another ETag.

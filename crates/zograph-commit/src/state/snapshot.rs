@@ -14,8 +14,8 @@ use super::Layout;
 use super::layout::Tree;
 use crate::Result;
 use crate::format::{
-    Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, decode_row,
-    is_system_tree,
+    Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, SEGMENT_TREE,
+    Segment, decode_row, is_system_tree,
 };
 
 /// The rows of a branch at one version. Cheap to clone.
@@ -230,6 +230,14 @@ impl Snapshot {
             KeyRange::all().after(&LogEntry::encode_key(version))
         });
         self.scan_rows_within(LOG_TREE, range, limit, max_bytes).await
+    }
+
+    /// Returns the first segment in `keys`.
+    pub async fn find_segment(&self, keys: KeyRange) -> Result<Option<Segment>> {
+        let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
+        let row =
+            self.scan(SEGMENT_TREE, keys, options).next().await?.and_then(|entry| entry.value);
+        Ok(row.map(|row| Segment::decode(&row)).transpose()?)
     }
 
     /// Decodes up to `limit` rows of a system tree.

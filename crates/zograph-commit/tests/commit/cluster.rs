@@ -383,9 +383,9 @@ impl Shared {
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
-        *self.shared.head_get_count.lock() += u64::from(key.starts_with("heads/"));
+        *self.shared.head_get_count.lock() += u64::from(key.contains("heads/"));
         let delay = self.shared.head_get_delays.lock().get(&self.index).copied();
-        if let Some(delay) = delay.filter(|_| key.starts_with("heads/")) {
+        if let Some(delay) = delay.filter(|_| key.contains("heads/")) {
             sleep(delay).await;
         }
         let key = key.to_owned();

@@ -30,7 +30,7 @@ fn each_module_imports_only_those_before_it_in_the_crate_documentation() {
     let mut ranks = BTreeMap::from_iter(modules.iter().copied().zip(0..));
     for export in list_statements(&root, "\npub use ") {
         let names = Vec::from_iter(list_identifiers(export));
-        let rank = ranks[names[0]];
+        let rank = if names[0].starts_with("zograph_") { 0 } else { ranks[names[0]] };
         ranks.extend(names[1..].iter().map(|&name| (name, rank)));
     }
     let mut violations = Vec::new();

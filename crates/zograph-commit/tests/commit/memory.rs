@@ -86,7 +86,8 @@ fn a_batch_of_format_1_decodes_at_any_size() -> Result<()> {
         encoder.finish()
     };
     let body = compress().unwrap_or_else(|error| panic!("{error}")).into();
-    let batch = EncodedBatch { previous_position: 0, last_position: 1, body }.decode("intent")?;
+    let batch = EncodedBatch { previous_position: 0, last_position: 1, body, is_legacy: true }
+        .decode("intent")?;
     let mut value_bytes = 0;
     batch.records[0].changes[0]
         .visit_rows(|_, value| value_bytes += value.map_or(0, |it| it.len()))?;

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use zograph_commit::BranchName;
 use zograph_commit::format::{Head, MAX_HEAD_BYTES};
-use zograph_store::decode_object;
 
 /// What the store has ever held.
 #[derive(Default)]
@@ -56,7 +55,7 @@ impl Audit {
         time_ms: u64,
     ) -> Result<(), String> {
         let Some(name) = BranchName::parse_head_key(key) else { return Ok(()) };
-        let head: Head = decode_object(key, bytes).map_err(|error| error.to_string())?;
+        let head = Head::decode(key, bytes).map_err(|error| error.to_string())?;
         tracing::debug!(
             branch = %name,
             sequence = head.sequence,

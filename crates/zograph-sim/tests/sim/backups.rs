@@ -34,7 +34,7 @@ fn a_backup_with_slow_head_reads_has_the_merge_of_each_deleted_branch() {
         let process = session.cluster.get_server(0).process;
         session.cluster.store.set_interceptor(move |request| {
             let is_head_read =
-                request.operation == StoreOperation::Get && request.key == "heads/fork";
+                request.operation == StoreOperation::Get && request.key == "branch-heads/6/fork";
             (is_head_read && request.process != process).then_some(StoreFault::Delay)
         });
         let back_up = async {

@@ -17,6 +17,8 @@ mod delta;
 mod filter;
 mod fragment;
 mod key_list;
+mod legacy;
+pub mod messages;
 mod parquet_file;
 
 use std::ops::Range;
@@ -29,6 +31,7 @@ pub(crate) use self::block::{Block, BlockHandle};
 pub(crate) use self::filter::{BloomFilter, hash_key};
 pub(crate) use self::fragment::{FinishedFile, Fragment, FragmentFileBuilder, FragmentIndex};
 pub(crate) use self::key_list::KeyList;
+pub use self::legacy::LegacyRun;
 use crate::{FileId, Result};
 
 /// A byte range of a file and the checksum of its content.

@@ -10,7 +10,7 @@ use zograph_commit::format::{
     Head, Intent, JOB_TREE, LOG_TREE, PIN_TREE, SEGMENT_TREE, SETTING_TREE, WRITE_ID_TREE,
 };
 use zograph_commit::{BranchName, CATALOG_TREE, Evaluator, Result, Transaction, Write};
-use zograph_store::{decode_object, encode_object};
+use zograph_store::{decode_tagged, encode_tagged};
 use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use crate::calls::{Call, RecordedCall};
@@ -77,20 +77,20 @@ fn a_damaged_object_gives_an_error_or_the_right_answer() {
 
 #[test]
 fn a_malformed_head_causes_no_panic() {
-    fuzz_objects(100, |key| key.starts_with("heads/"), false, Fuzzer::mutate_envelope);
+    fuzz_objects(100, |key| key.contains("heads/"), false, Fuzzer::mutate_envelope);
 }
 
 #[test]
 fn a_head_behind_its_own_checkpoint_is_reported_as_damaged() {
     let mut objects = get_corpus().0.clone();
-    let mut head: Head = decode_object("head", &objects["heads/deleted"]).unwrap();
+    let mut head = Head::decode("head", &objects["branch-heads/8/deleted"]).unwrap();
     head.state.position = 1;
-    objects.insert("heads/deleted".into(), encode_object(&head));
+    objects.insert("branch-heads/8/deleted".into(), head.encode());
     let error = run_paused(async {
         let database = Database::new(create_store(&objects).await, NodeOptions::default());
         Call::new("create_branch", json!({"branch": "deleted"})).send(&database).await.unwrap_err()
     });
-    assert!(error.message.contains("heads/deleted is damaged"), "{error}");
+    assert!(error.message.contains("branch-heads/8/deleted is damaged"), "{error}");
 }
 
 #[test]
@@ -102,12 +102,12 @@ fn a_malformed_checkpoint_or_intent_causes_no_panic() {
 #[test]
 fn a_malformed_record_causes_no_panic() {
     let damage_batch = |fuzzer: &Fuzzer, object: &[u8]| {
-        let mut intent: Intent = decode_object("intent", object).unwrap();
+        let mut intent: Intent = decode_tagged("intent", object).unwrap();
         if let Some(batch) = intent.batches.last_mut() {
             let records = fuzzer.mutate(&zstd::decode_all(&batch.body[..]).unwrap());
             batch.body = zstd::bulk::compress(&records, 1).unwrap().into();
         }
-        encode_object(&intent)
+        encode_tagged(&intent)
     };
     fuzz_objects(100, |key| key.starts_with("intents/"), false, damage_batch);
 }
@@ -197,7 +197,7 @@ fn a_foreign_key_that_resembles_an_object_changes_no_answer() {
         let (store, mut has_foreign_key) = (create_store(objects).await, false);
         for _ in 0..40 {
             let key = fuzzer.mutate(fuzzer.choose(&keys).as_bytes());
-            // A valid key under `heads/` would be a damaged branch, which stops a collection.
+            // The valid key of a head would be a damaged branch, which stops a collection.
             let key = String::from_utf8_lossy(&key).into_owned();
             if !objects.contains_key(&key) && BranchName::parse_head_key(&key).is_none() {
                 has_foreign_key |= store.put_once(&key, "foreign".into()).await.is_ok();

@@ -3,17 +3,19 @@
 //! The types here restate `docs/format.md`, because those of `zograph-table` are private.
 
 use bytes::Bytes;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zograph::{Runtime, Store};
 use zograph_commit::format::{decode_row, encode_row};
-use zograph_store::{StoreError, decode_object, encode_object};
+use zograph_store::{StoreError, Tagged, decode_object, encode_object};
+use zograph_table::messages::FileIdMessage;
 use zograph_table::{
     FileId, FileKind, FileNamer, KeyRange, Layer, OwnerId, Run, ScanOptions, TableOptions,
     TableStore, TombstonePolicy,
 };
 
-use crate::fuzzer::{Fuzzer, run_cases};
+use crate::fuzzer::{Fuzzer, append_checksum, run_cases};
 
 const NAMER: FileNamer = FileNamer { owner: OwnerId([1; 16]), sequence: 1 };
 const ROW_COUNT: u64 = 40;
@@ -38,19 +40,51 @@ struct Index {
     filters: Vec<Extent>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct ManifestEntry {
-    bounds: (Bytes, Bytes, Option<u64>),
-    file: FileId,
-    file_extent: Extent,
+#[derive(Message)]
+struct ExtentMessage {
+    #[prost(uint64, tag = "1")]
     offset: u64,
-    index_extent: Extent,
-    summary: (u64, u64),
+    #[prost(uint64, tag = "2")]
+    length: u64,
+    #[prost(fixed64, tag = "3")]
+    checksum: u64,
+}
+
+#[derive(Message)]
+struct EntryMessage {
+    #[prost(bytes = "bytes", tag = "1")]
+    first_key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    last_key: Bytes,
+    #[prost(message, required, tag = "4")]
+    file: FileIdMessage,
+    #[prost(message, required, tag = "5")]
+    file_extent: ExtentMessage,
+    #[prost(uint64, tag = "6")]
+    offset: u64,
+    #[prost(message, required, tag = "7")]
+    index_extent: ExtentMessage,
+    #[prost(uint64, tag = "8")]
+    row_count: u64,
+    #[prost(uint64, tag = "9")]
+    max_version: u64,
+}
+
+#[derive(Message)]
+struct ManifestMessage {
+    #[prost(message, repeated, tag = "2")]
+    entries: Vec<EntryMessage>,
+}
+
+impl From<Extent> for ExtentMessage {
+    fn from((offset, length, checksum): Extent) -> Self {
+        Self { offset, length, checksum }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 enum Manifest {
-    Inline(Vec<ManifestEntry>),
+    Inline,
     Stored(FileId, Extent),
 }
 
@@ -72,14 +106,13 @@ fn mutate_frame(fuzzer: &Fuzzer, frame: &[u8]) -> Vec<u8> {
 }
 
 /// Copies the fragment of `entry`, mutating the part that `target` selects.
-fn rewrite_fragment(
-    fuzzer: &Fuzzer,
-    target: usize,
-    old: &[u8],
-    entry: &mut ManifestEntry,
-) -> Bytes {
+fn rewrite_fragment(fuzzer: &Fuzzer, target: usize, old: &[u8], entry: &mut EntryMessage) -> Bytes {
     let read_extent = |(offset, length, _): Extent| &old[offset as usize..][..length as usize];
-    let mut index: Index = decode_object("index", read_extent(entry.index_extent)).unwrap();
+    let mut index: Index = decode_object(
+        "index",
+        read_extent((entry.index_extent.offset, entry.index_extent.length, 0)),
+    )
+    .unwrap();
     let mut file = old[..entry.offset as usize].to_vec();
     let target_page = (fuzzer.draw_below(index.blocks.len()), fuzzer.draw_below(3));
     for (block_index, block) in index.blocks.iter_mut().enumerate() {
@@ -105,8 +138,8 @@ fn rewrite_fragment(
     }
     let index = encode_object(&index);
     let index = if matches!(target, 4 | 5) { fuzzer.mutate_envelope(&index) } else { index };
-    entry.index_extent = append_extent(&mut file, &index);
-    entry.file_extent = (0, file.len() as u64, xxh3_64(&file));
+    entry.index_extent = append_extent(&mut file, &index).into();
+    entry.file_extent = (0, file.len() as u64, xxh3_64(&file)).into();
     file.into()
 }
 
@@ -121,14 +154,17 @@ async fn write_mutated_run(fuzzer: &Fuzzer, tables: &TableStore) -> Result<Run, 
     let mut fields: RunFields = decode_row("run", &encode_row(&run)).unwrap();
     let Manifest::Stored(manifest_file, _) = fields.1 else { panic!("the run has one fragment") };
     let manifest = store.get(&manifest_file.to_key()).await.unwrap().bytes;
-    let mut entries: Vec<ManifestEntry> = decode_object("manifest", &manifest).unwrap();
+    let (header, body) = manifest[..manifest.len() - 8].split_at(6);
+    let mut entries = ManifestMessage::decode(body).unwrap().entries;
 
     let target = fuzzer.draw_below(9);
-    let old = store.get(&entries[1].file.to_key()).await.unwrap().bytes;
+    let old_file = FileId::from_message(std::mem::take(&mut entries[1].file)).unwrap();
+    let old = store.get(&old_file.to_key()).await.unwrap().bytes;
     let fragment = rewrite_fragment(fuzzer, target, &old, &mut entries[1]);
-    entries[1].file = NAMER.generate(store.runtime(), FileKind::Fragment);
-    store.put_once(&entries[1].file.to_key(), fragment).await.unwrap();
-    let manifest = encode_object(&entries);
+    let file = NAMER.generate(store.runtime(), FileKind::Fragment);
+    entries[1].file = file.to_message();
+    store.put_once(&file.to_key(), fragment).await.unwrap();
+    let manifest = append_checksum([header, &ManifestMessage { entries }.encode_to_vec()].concat());
     let manifest =
         if matches!(target, 6 | 7) { fuzzer.mutate_envelope(&manifest) } else { manifest };
     fields.1 = Manifest::Stored(manifest_file, (0, manifest.len() as u64, xxh3_64(&manifest)));

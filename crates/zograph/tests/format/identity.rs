@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use zograph::{Database, ErrorCode, Result};
 
 use crate::calls::Call;
-use crate::process::SharedStore;
+use crate::process::{SharedStore, format_head_key};
 use crate::workload::Objects;
 
 /// After this time without a request, a committer has ended its epoch.
@@ -61,7 +61,7 @@ pub(crate) fn assert_damaged<T: std::fmt::Debug>(result: Result<T>, expected_tex
 
 /// Requires that every kind of call on `branch` fails, and changes no object.
 async fn assert_stopped(store: &SharedStore, database: &Database, branch: &str) {
-    let (objects, key) = (store.copy_objects(), format!("heads/{branch}"));
+    let (objects, key) = (store.copy_objects(), format_head_key(branch));
     assert_damaged(scan_names(database, branch, Json::Null).await, &key);
     assert_damaged(scan_names(database, branch, json!(1)).await, &key);
     assert_damaged(insert_row(database, branch, "refused").await, &key);
@@ -185,15 +185,15 @@ async fn a_fork_does_not_replace_a_lost_head() {
     create_database(&store, "old").await;
     sleep(IDLE_DELAY).await;
     let mut objects = store.copy_objects();
-    objects.remove("heads/fork");
+    objects.remove("branch-heads/6/fork");
     store.replace_objects(&objects).await;
     let cold = store.start_process();
     assert!(cold.has_main().await.unwrap());
     assert_damaged(
         send_call(&cold, "create_branch", json!({"branch": "fork"})).await,
-        "heads/fork",
+        "branch-heads/6/fork",
     );
-    assert!(!store.copy_objects().contains_key("heads/fork"));
+    assert!(!store.copy_objects().contains_key("branch-heads/6/fork"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -204,7 +204,7 @@ async fn a_lost_head_is_damage_for_every_process_until_it_is_put_back() {
         send_call(&warm, "compact_tables", json!({"branch": "fork"})).await.unwrap();
         warm.set_retention(from_value(json!({"retention_s": 0})).unwrap()).await.unwrap();
         sleep(IDLE_DELAY).await;
-        let (objects, key) = (store.copy_objects(), format!("heads/{lost}"));
+        let (objects, key) = (store.copy_objects(), format_head_key(lost));
         let mut damaged = objects.clone();
         damaged.remove(&key);
         store.replace_objects(&damaged).await;
@@ -244,7 +244,7 @@ async fn a_fork_that_is_killed_at_any_write_is_no_loss_and_has_a_marker_once_it_
         if send_call(&database, "list_tables", json!({"branch": "late"})).await.is_err() {
             send_call(&database, "create_branch", fork).await.unwrap();
         }
-        assert!(store.copy_objects().contains_key("branch-names/late"), "seed {seed}");
+        assert!(store.copy_objects().contains_key("branch-markers/9/late"), "seed {seed}");
     }
 }
 
@@ -276,7 +276,10 @@ async fn a_head_of_another_database_stops_only_its_branch() {
     create_database(&store, "old").await.close().await;
     create_database(&other_store, "new").await.close().await;
     let mut objects = store.copy_objects();
-    objects.insert("heads/fork".to_owned(), other_store.copy_objects()["heads/fork"].clone());
+    objects.insert(
+        "branch-heads/6/fork".to_owned(),
+        other_store.copy_objects()["branch-heads/6/fork"].clone(),
+    );
     store.replace_objects(&objects).await;
     let database = store.start_process();
     database.create_main().await.unwrap();

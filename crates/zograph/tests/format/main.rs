@@ -7,6 +7,7 @@
 mod calls;
 mod code_graph;
 mod damage;
+mod extensions;
 mod fixtures;
 mod fragments;
 mod fuzzer;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::sleep;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
+use zograph_commit::BranchName;
 use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Result, StoreError, SwapOutcome,
 };
@@ -39,6 +40,10 @@ struct Connection {
     store: SharedStore,
     /// Below 0 the process counts as killed, and no request is answered.
     remaining_write_count: AtomicI64,
+}
+
+pub(crate) fn format_head_key(branch: &str) -> String {
+    BranchName::new(branch).unwrap().head_key().to_owned()
 }
 
 impl SharedStore {
@@ -129,7 +134,7 @@ impl Backend for Connection {
 
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
-        if key.starts_with("heads/") {
+        if BranchName::parse_head_key(key).is_some() {
             drop(self.store.swap_lock.read().await);
         }
         let suffix = *self.store.etag_suffix.lock();

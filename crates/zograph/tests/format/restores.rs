@@ -14,7 +14,7 @@ use zograph_commit::{Transport, TransportError};
 use crate::identity::{
     IDLE_DELAY, assert_damaged, create_database, insert_row, scan_names, send_call,
 };
-use crate::process::SharedStore;
+use crate::process::{SharedStore, format_head_key};
 use crate::workload::{Objects, open_database};
 
 /// Returns a database whose `main` has version 4, and a copy of its objects.
@@ -234,7 +234,8 @@ async fn a_log_page_can_end_before_a_source_that_was_given_up() {
     send_call(&old, "create_branch", json!({"branch": "child", "source": "fork"})).await.unwrap();
     sleep(IDLE_DELAY).await;
     let mut objects = store.copy_objects();
-    objects.retain(|key, _| !["heads/fork", "branch-names/fork"].contains(&key.as_str()));
+    objects
+        .retain(|key, _| !["branch-heads/6/fork", "branch-markers/6/fork"].contains(&key.as_str()));
     store.replace_objects(&objects).await;
     let request = json!({"branch": "child", "ancestors": true, "limit": 1});
     let page = send_call(&store.start_process(), "get_log", request).await.unwrap();
@@ -321,7 +322,7 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     let _ = insert_row(&sender, "unused", "sent").await;
     sleep(Duration::from_millis(300)).await;
     for branch in ["main", "fork", "unused"] {
-        assert_damaged(insert_row(&sender, branch, "late").await, &format!("heads/{branch}"));
+        assert_damaged(insert_row(&sender, branch, "late").await, &format_head_key(branch));
     }
 }
 

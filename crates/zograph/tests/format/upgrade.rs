@@ -1,66 +1,70 @@
-//! The upgrade from format 1: refused, interrupted, concurrent, and beside earlier releases.
+//! The upgrade from formats 1 and 2: refused, interrupted, concurrent, and beside earlier releases.
 
+use std::path::Path;
 use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::timeout;
 use zograph::{Database, ErrorCode, NodeOptions};
-use zograph_commit::BranchName;
-use zograph_commit::format::{Epoch, Head, Role};
-use zograph_store::{decode_object, encode_object_in_format, read_format_version};
+use zograph_store::{FORMAT_VERSION, SwapOutcome, encode_object, read_format_version};
 
 use crate::calls::{Call, RecordedCall};
-use crate::fixtures::{assert_recorded_answers, read_fixture};
-use crate::process::SharedStore;
+use crate::fixtures::{
+    RELEASED_FORMAT_VERSIONS, assert_recorded_answers, read_fixture, read_objects,
+};
+use crate::process::{SharedStore, format_head_key};
 use crate::workload::Objects;
 
-/// Longer than any upgrade of the fixture that is not killed.
+/// Longer than any upgrade of a fixture that is not killed.
 const KILL_DELAY: Duration = Duration::from_secs(8);
 
-/// Encodes the fields that format 1 has, in its order.
-fn encode_format_1_head(head: &Head) -> bytes::Bytes {
-    let Head { sequence, epoch, role, state, tree_versions, intents, next_intent_number, .. } =
-        head;
-    let reply_count = 0u8;
-    let fields = (sequence, epoch, role, state, tree_versions, intents, next_intent_number);
-    encode_object_in_format(1, &(fields, reply_count))
+fn read_directory(path: &str) -> Objects {
+    let (root, mut objects) = (Path::new(env!("CARGO_MANIFEST_DIR")), Objects::new());
+    read_objects(&root.join("tests/fixtures").join(path), "", &mut objects);
+    objects
+}
+
+async fn assert_verified(database: &Database) {
+    let report = Call::new("verify", json!({"all_branches": true})).send(database).await.unwrap();
+    assert_eq!(report["problems"], json!([]));
 }
 
 /// Requires that only the heads of `original` have changed, and that every answer is as recorded.
 async fn assert_upgraded(store: &SharedStore, original: &Objects, calls: &[RecordedCall]) {
     let objects = store.copy_objects();
     for (key, content) in original {
-        match BranchName::parse_head_key(key) {
-            Some(name) => {
-                assert_eq!(read_format_version(key, &objects[key]), Ok(2));
-                assert!(objects.contains_key(&name.format_marker_key()), "{key}");
-            }
-            None => assert_eq!(&objects[key], content, "{key}"),
+        match key.starts_with("heads/") {
+            true => assert_eq!(read_format_version(key, &objects[key]), Ok(FORMAT_VERSION)),
+            false => assert_eq!(&objects[key], content, "{key}"),
         }
     }
     let database = Database::from_store(store.connect(), NodeOptions::default()).await.unwrap();
     assert_recorded_answers(&database, calls).await;
-    let report = Call::new("verify", json!({"all_branches": true})).send(&database).await.unwrap();
-    assert_eq!(report["problems"], json!([]));
+    assert_verified(&database).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bucket_of_format_1_is_refused_and_left_unchanged() {
-    let (objects, _) = read_fixture(1);
-    let store = SharedStore::create(1, &objects).await;
-    let mut errors = vec![store.start_process().create_main().await.unwrap_err()];
-    for branch in ["main", "agent/Fix 1", "unused"] {
-        let status = Call::new("get_write_status", json!({"branch": branch, "write_id": "a"}));
-        errors.push(status.send(&store.start_process()).await.unwrap_err());
+async fn a_bucket_of_an_earlier_format_is_refused_and_left_unchanged() {
+    for (objects, _) in RELEASED_FORMAT_VERSIONS.map(read_fixture) {
+        let store = SharedStore::create(1, &objects).await;
+        let mut errors = vec![store.start_process().create_main().await.unwrap_err()];
+        for branch in ["main", "agent/Fix 1", "unused"] {
+            let status = Call::new("get_write_status", json!({"branch": branch, "write_id": "a"}));
+            errors.push(status.send(&store.start_process()).await.unwrap_err());
+        }
+        errors.push(store.start_process().node().list_branches(None, 10).await.unwrap_err());
+        assert!(
+            errors.iter().all(|error| error.message.contains("`zograph upgrade`")),
+            "{errors:?}"
+        );
+        assert!(store.copy_objects() == objects);
     }
-    assert!(errors.iter().all(|error| error.message.contains("`zograph upgrade`")), "{errors:?}");
-    assert!(store.copy_objects() == objects);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_upgrade_that_is_killed_at_any_write_is_finished_by_the_next() {
-    let (objects, calls) = read_fixture(1);
-    for is_directory in [false, true] {
+    for (format_version, is_directory) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (objects, calls) = read_fixture(format_version);
         let upgrade = async |store| match is_directory {
             true => Database::from_store(store, NodeOptions::default()).await.map(drop),
             false => Database::upgrade_store(store).await.map(drop),
@@ -70,7 +74,7 @@ async fn an_upgrade_that_is_killed_at_any_write_is_finished_by_the_next() {
             store.is_directory = is_directory;
             let result = timeout(KILL_DELAY, upgrade(store.connect_until_write(write_index))).await;
             if result.is_ok() {
-                assert!(result == Ok(Ok(())) && write_index > 6);
+                assert!(result == Ok(Ok(())) && write_index > 8, "{result:?}");
                 break;
             }
             if !is_directory {
@@ -85,57 +89,124 @@ async fn an_upgrade_that_is_killed_at_any_write_is_finished_by_the_next() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_upgrades_agree_on_the_database_id() {
-    let (objects, calls) = read_fixture(1);
-    for seed in 0..10 {
-        let store = SharedStore::create(seed, &objects).await;
-        let upgrades = (0..3).map(|_| Database::upgrade_store(store.connect()));
-        let reports = futures::future::try_join_all(upgrades).await.unwrap();
-        assert!(reports.iter().all(|report| report.database_id == reports[0].database_id));
-        let upgraded = store.copy_objects();
-        let repeated = Database::upgrade_store(store.connect()).await.unwrap();
-        assert_eq!((repeated.branch_count, repeated.upgraded_branch_count), (3, 0));
-        assert!(store.copy_objects() == upgraded);
-        assert_upgraded(&store, &objects, &calls).await;
+    for (objects, calls) in RELEASED_FORMAT_VERSIONS.map(read_fixture) {
+        let head_count = objects.keys().filter(|key| key.starts_with("heads/")).count() as u64;
+        for seed in 0..10 {
+            let store = SharedStore::create(seed, &objects).await;
+            let upgrades = (0..3).map(|_| Database::upgrade_store(store.connect()));
+            let reports = futures::future::try_join_all(upgrades).await.unwrap();
+            assert!(reports.iter().all(|report| report.database_id == reports[0].database_id));
+            let upgraded = store.copy_objects();
+            let repeated = Database::upgrade_store(store.connect()).await.unwrap();
+            assert_eq!((repeated.branch_count, repeated.upgraded_branch_count), (head_count, 0));
+            assert!(store.copy_objects() == upgraded);
+            assert_upgraded(&store, &objects, &calls).await;
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upgrade_finishes_the_intents_of_a_killed_committer() {
-    let store = SharedStore::create(1, &read_fixture(1).0).await;
-    Database::upgrade_store(store.connect()).await.unwrap();
-    // The claim and the intent are written, and the swap that would publish it is not.
-    let killed = Database::new(store.connect_until_write(2), NodeOptions::default());
-    let row = json!({"op": "upsert", "table": "File", "row": {"path": "new.py"}});
-    let commit = Call::new("commit", json!({"write_id": "unpublished", "mutations": [row]}));
-    assert!(timeout(KILL_DELAY, commit.send(&killed)).await.is_err());
-    let mut objects = store.copy_objects();
-    objects.retain(|key, _| !key.starts_with("branch-names/"));
-    for (key, content) in objects.iter_mut().filter(|(key, _)| key.starts_with("heads/")) {
-        let head: Head = decode_object(key, content).unwrap();
-        assert_eq!(matches!(head.role, Role::Held { .. }), key == "heads/main");
-        *content = encode_format_1_head(&head);
-    }
-
-    for write_index in 0..12 {
-        let store = SharedStore::create(2, &objects).await;
+async fn a_staged_intent_is_published_or_can_never_be_stored() {
+    let objects = read_directory("format-2-operations/store");
+    let prefix = zograph_commit::BranchName::new("main").unwrap().format_intent_prefix();
+    let get_epoch = |key: &str| key.strip_prefix(&prefix).map(|name| name[2..22].to_owned());
+    let last_epoch = objects.keys().filter_map(|key| get_epoch(key)).max();
+    let (staged, others): (Objects, Objects) =
+        objects.clone().into_iter().partition(|(key, _)| get_epoch(key) == last_epoch);
+    for (write_index, is_stored) in (0..20).flat_map(|index| [(index, true), (index, false)]) {
+        let store = SharedStore::create(2, if is_stored { &objects } else { &others }).await;
         let killed_upgrade = Database::upgrade_store(store.connect_until_write(write_index));
         let _ = timeout(KILL_DELAY, killed_upgrade).await;
         Database::upgrade_store(store.connect()).await.unwrap();
-        assert_eq!(commit.send(&store.start_process()).await.unwrap()["replayed"], true);
+        for (key, intent) in &staged {
+            let delayed_put = store.connect().swap(key, intent.clone(), None).await;
+            assert!(matches!(delayed_put, SwapOutcome::Rejected));
+        }
+        let main = store.start_process().node().get_branch("main").unwrap();
+        assert_eq!(main.resolve_write("staged", false).await, Ok(is_stored.then_some(6)));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_head_that_an_earlier_release_creates_later_is_upgraded_when_it_is_read() {
-    let store = SharedStore::create(1, &read_fixture(1).0).await;
+async fn a_fork_that_an_earlier_release_finishes_meanwhile_is_adopted_or_refused() {
+    const KEY: &str = "heads/agent=2f=46ix=201";
+    let mut objects = read_directory("format-2-branches/store");
+    let head = objects.remove(KEY).unwrap();
+    objects.remove(&KEY.replace("heads", "branch-names")).unwrap();
+    let mut adoption_count = 0;
+    for write_index in 0.. {
+        let store = SharedStore::create(write_index as u64, &objects).await;
+        let upgrade = Database::upgrade_store(store.connect_until_write(write_index));
+        let is_complete = timeout(KILL_DELAY, upgrade).await.is_ok();
+        let is_created =
+            matches!(store.connect().swap(KEY, head.clone(), None).await, SwapOutcome::Applied(_));
+        if is_complete {
+            assert!(!is_created && adoption_count > 0);
+            break;
+        }
+        Database::upgrade_store(store.connect()).await.unwrap();
+        let branches = store.start_process().node().list_branches(None, 10).await.unwrap();
+        assert_eq!(branches[0].name == "agent/Fix 1", is_created);
+        adoption_count += u32::from(is_created);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upgrade_does_not_replace_a_lost_head_by_its_seal() {
+    let store = SharedStore::create(1, &read_fixture(2).0).await;
     Database::upgrade_store(store.connect()).await.unwrap();
-    let mut head = Head::default();
-    (head.sequence, head.epoch) = (1, Epoch { sequence: 1, nonce: 7 });
-    head.role = Role::Held { address: None, generation: 0 };
-    store.connect().put_once("heads/late", encode_format_1_head(&head)).await.unwrap();
-    let database = store.start_process();
-    Call::new("create_branch", json!({"branch": "late"})).send(&database).await.unwrap();
-    assert_eq!(read_format_version("", &store.copy_objects()["heads/late"]), Ok(2));
+    let creation = Call::new("create_branch", json!({"branch": "deleted"}));
+    store.connect().delete(vec![format_head_key("deleted")]).await.unwrap();
+    Database::upgrade_store(store.connect()).await.unwrap();
+    assert_eq!(creation.send(&store.start_process()).await.unwrap_err().code, ErrorCode::Damaged);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_was_lost_in_format_2_is_damage_until_it_is_put_back() {
+    let (objects, calls) = read_fixture(2);
+    let store = SharedStore::create(1, &objects).await;
+    store.connect().delete(vec!["heads/deleted".to_owned()]).await.unwrap();
+    let report = Database::upgrade_store(store.connect()).await.unwrap();
+    assert_eq!(Vec::from_iter(report.damaged_branches), ["deleted"]);
+    let error = store.start_process().node().list_branches(None, 10).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Damaged);
+    store.connect().put_once("heads/deleted", objects["heads/deleted"].clone()).await.unwrap();
+    Database::upgrade_store(store.connect()).await.unwrap();
+    assert_upgraded(&store, &objects, &calls).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_format_2_is_continued_after_its_upgrade_is_killed_at_any_write() {
+    let objects = read_directory("format-2-branches/backup");
+    let source = SharedStore::create(1, &read_directory("format-2-branches/store")).await;
+    Database::upgrade_store(source.connect()).await.unwrap();
+    let database = source.start_process();
+    Call::new("create_branch", json!({"branch": "merged"})).send(&database).await.unwrap();
+    let expected_branches = database.node().list_branches(None, 10).await;
+    for write_index in 0..24 {
+        let copy = SharedStore::create(2, &objects).await;
+        let _ = timeout(KILL_DELAY, Database::upgrade_store(copy.connect_until_write(write_index)))
+            .await;
+        database.back_up(copy.connect(), Default::default()).await.unwrap();
+        assert_eq!(copy.start_process().node().list_branches(None, 10).await, expected_branches);
+        assert_eq!(
+            read_format_version("", &copy.copy_objects()["backup/state"]),
+            Ok(FORMAT_VERSION)
+        );
+        assert_verified(&copy.start_process()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_does_not_upgrade_a_destination_that_has_been_written_to() {
+    let mut objects = read_directory("format-2-branches/backup");
+    objects.insert("access/tokens".to_owned(), encode_object("created in the copy"));
+    let source = SharedStore::create(1, &read_directory("format-2-branches/store")).await;
+    Database::upgrade_store(source.connect()).await.unwrap();
+    let copy = SharedStore::create(2, &objects).await;
+    let outcome = source.start_process().back_up(copy.connect(), Default::default()).await;
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::Conflict);
+    assert!(copy.copy_objects() == objects);
 }
 
 #[tokio::test(start_paused = true)]

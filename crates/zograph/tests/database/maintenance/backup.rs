@@ -296,7 +296,7 @@ async fn merge_between_the_reads_of_two_heads_is_copied_with_its_pin() {
         let (source, writer) = create_source(1).await;
         let (destination, process) = (source.create_empty_store(), source.start_process());
         let connection = destination.start_process();
-        process.fail_reads(Some("heads/fork"));
+        process.fail_reads(Some("branch-heads/6/fork"));
         let interfere = async {
             sleep(Duration::from_secs(2)).await;
             writer.commit(merged, json!([upsert_file("late", 1)])).await;

@@ -36,7 +36,7 @@ async fn deletion_between_the_reads_of_two_heads_is_copied_with_its_merge_or_for
         writer.commit("feature", json!([upsert_file("a", 1)])).await;
         let (destination, process) = (source.create_empty_store(), source.start_process());
         let connection = destination.start_process();
-        process.fail_reads(Some("heads/feature"));
+        process.fail_reads(Some("branch-heads/a/feature"));
         let delete_feature = async {
             sleep(Duration::from_secs(3)).await;
             match scenario {
@@ -84,7 +84,7 @@ async fn rescan_copies_every_truncated_object_again() {
 async fn damaged_or_lost_head_of_the_copy_is_replaced_only_by_a_rescan() {
     for is_lost in [false, true] {
         let (source, _writer) = create_source(1).await;
-        let (destination, key) = (source.create_empty_store(), "heads/fork");
+        let (destination, key) = (source.create_empty_store(), "branch-heads/6/fork");
         try_backup(&source, &destination).await.unwrap();
         match is_lost {
             true => destination.objects.delete(&[key.to_owned()]).await.unwrap(),

@@ -112,7 +112,11 @@ async fn rescan_refuses_a_copy_that_has_lost_its_state_and_a_written_head() {
     let backup = source.create_empty_store();
     try_backup(&source, &backup).await.unwrap();
     backup.start_process().commit("fork", json!([upsert_file("own", 1)])).await;
-    backup.objects.delete(&["backup/state".to_owned(), "heads/fork".to_owned()]).await.unwrap();
+    backup
+        .objects
+        .delete(&["backup/state".to_owned(), "branch-heads/6/fork".to_owned()])
+        .await
+        .unwrap();
     let result = run_backup(&writer, &backup.start_process(), RESCAN).await;
     assert_error(result, ErrorCode::Conflict, "choose an empty one");
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 use zograph::ErrorCode;
 use zograph::load::{Input, LoadContent, LoadOptions, LoadRequest, Source};
 use zograph::maintenance::CollectResponse;
-use zograph_commit::format::{Epoch, SEGMENT_TREE, Segment};
+use zograph_commit::format::{Epoch, Segment};
 use zograph_store::Backend;
 use zograph_table::{FileKind, FileNamer, KeyRange};
 
@@ -231,7 +231,7 @@ async fn failed_read_of_a_root_ends_the_sweep() {
     writer.database.create_pin(parse(json!({"version": 4, "retention_s": 1 << 30}))).await.unwrap();
     let (_, snapshot) = writer.get_branch("main").read_state().await.unwrap();
     let keys = KeyRange { start: Segment::encode_key(5, 0), end: None };
-    let segment = snapshot.scan_rows::<Segment>(SEGMENT_TREE, keys, 1).await.unwrap().remove(0);
+    let segment = snapshot.find_segment(keys).await.unwrap().unwrap();
     let pinned_key = segment.base.unwrap().file.to_key();
     cluster.advance_time(EIGHT_DAYS).await;
     let (collector, files) = (cluster.start_process(), cluster.list_keys("data/"));

@@ -36,7 +36,7 @@ async fn assert_name_stays_unused(cluster: &Cluster, expected_rows: &Rows) {
         cluster.advance_time(EIGHT_DAYS).await;
         process.collect_all().await;
     }
-    assert!(cluster.list_keys("heads/release").is_empty());
+    assert!(cluster.list_keys("branch-heads/f/release").is_empty());
     assert_eq!(cluster.start_process().dump("hotfix", None).await, *expected_rows);
     cluster.assert_undamaged().await;
 }
@@ -79,7 +79,7 @@ async fn objects_of_an_interrupted_backup_leave_their_name_free_in_the_copy() {
 
 async fn delete_head_and_marker_of_release(cluster: &Cluster) {
     cluster.advance_time(Duration::ZERO).await;
-    let keys = ["heads/release", "branch-names/release"].map(str::to_owned);
+    let keys = ["branch-heads/f/release", "branch-markers/f/release"].map(str::to_owned);
     cluster.objects.delete(&keys).await.unwrap();
 }
 
@@ -141,11 +141,11 @@ async fn killed_backup_does_not_free_a_name_that_was_given_up_in_its_destination
     writer.fork("hotfix", "release").await;
     let rows = writer.dump("hotfix", None).await;
     source.advance_time(Duration::ZERO).await;
-    let head = source.objects.get("heads/release").await.unwrap().bytes;
+    let head = source.objects.get("branch-heads/f/release").await.unwrap().bytes;
     delete_head_and_marker_of_release(&source).await;
     let copy = source.create_empty_store();
     try_backup(&source, &copy).await.unwrap();
-    source.objects.put("heads/release", head).await.unwrap();
+    source.objects.put("branch-heads/f/release", head).await.unwrap();
     let (process, connection) = (source.start_process(), copy.start_process());
     let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
     // The parts of the publication precede the swap of `backup/state`.

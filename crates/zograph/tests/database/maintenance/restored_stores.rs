@@ -6,7 +6,7 @@ use serde_json::json;
 use tokio::time::timeout;
 use zograph::ErrorCode;
 use zograph_commit::format::{Head, PinHolder};
-use zograph_store::{Backend, decode_object, encode_object};
+use zograph_store::Backend;
 
 use super::backup::*;
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
@@ -106,10 +106,9 @@ async fn branch_with_a_bound_above_its_head_publishes_and_collects_files() {
     commit_in_many_epochs(&cluster, true).await;
     cluster.advance_time(Duration::ZERO).await;
     let key = "heads/main";
-    let mut head: Head =
-        decode_object(key, &cluster.objects.get(key).await.unwrap().bytes).unwrap();
+    let mut head = Head::decode(key, &cluster.objects.get(key).await.unwrap().bytes).unwrap();
     (head.sequence, head.epoch.sequence) = (1, 1);
-    cluster.objects.put(key, encode_object(&head)).await.unwrap();
+    cluster.objects.put(key, head.encode()).await.unwrap();
     let (process, old_keys) = (cluster.start_process(), cluster.list_keys("data/"));
 
     // Large enough that the committer stores its rows as files.

@@ -88,9 +88,11 @@ async fn run_with_pause<T>(
 ) -> (QueryResponse, T) {
     let (store, pause_switch) = cluster.connect();
     let database = Database::from_store(store, writer.node().options().clone()).await.unwrap();
+    // `list_jobs` takes several round trips, in which a small job can commit.
+    let main = writer.node().get_branch("main").unwrap();
     let interrupt = async {
         while database.node().tables().memory().get_used_bytes(MemoryClass::Job) == 0
-            || writer.list_jobs(parse(json!({}))).await.unwrap().jobs.is_empty()
+            || main.read_head().await.unwrap().unwrap().head.state.control.jobs.is_empty()
         {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }

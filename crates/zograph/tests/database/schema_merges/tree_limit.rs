@@ -51,5 +51,5 @@ async fn restore_revert_and_merge_replace_every_table() {
     }
     let stored = database.node().get_branch("main").unwrap().read_head().await.unwrap().unwrap();
     assert!((1_494..=1_503).contains(&stored.head.tree_versions.len()));
-    assert!(zograph_commit::format::encode_row(&stored.head).len() < MAX_HEAD_BYTES);
+    assert!(stored.head.encode().len() < MAX_HEAD_BYTES);
 }

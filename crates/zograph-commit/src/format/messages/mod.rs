@@ -1,0 +1,12 @@
+//! The tagged fields of heads, intents, records, checkpoints and segments.
+//!
+//! [`Tagged`](zograph_store::Tagged) has the rules for adding a field.
+
+mod checkpoint;
+mod control;
+mod head;
+mod intent;
+mod record;
+mod reply;
+
+pub(super) use record::{RecordList, encode_records};

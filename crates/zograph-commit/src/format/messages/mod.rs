@@ -7,6 +7,8 @@ mod control;
 mod head;
 mod intent;
 mod record;
+mod record_encoder;
 mod reply;
 
-pub(super) use record::{RecordList, encode_records};
+pub(super) use record::RecordList;
+pub(super) use record_encoder::encode_records;

@@ -154,18 +154,6 @@ struct RenewalMessage {
     progress: ProgressMessage,
 }
 
-/// Encodes a [`RecordList`]. Concatenated lists are one list, so this converts one record at a time.
-pub(crate) fn encode_records(records: &[Record]) -> Vec<u8> {
-    let mut buffer = Vec::with_capacity(records.iter().map(|it| it.estimate_bytes() + 64).sum());
-    let mut list = RecordListMessage::default();
-    for record in records {
-        list.records.clear();
-        list.records.push(record.to_message());
-        list.encode_raw(&mut buffer);
-    }
-    buffer
-}
-
 impl Tagged for RecordList {
     type Message = RecordListMessage;
 

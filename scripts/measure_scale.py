@@ -44,7 +44,7 @@ FIGURES = {
     "block_gets/requests": ["store_block_gets_per_commit", "store_requests_per_commit"],
     "overdue": ["store_overdue_responses_per_commit"],
     "lag": ["commit_generator_lag_p99_ms"],
-    "cores": ["committer_cores", "server_total_cores"],
+    "cores": ["committer_cores", "server_total_cores", "emulator_cores"],
     "busiest": ["busiest_servers_cores"],
     "mib": ["server_median_peak_mib", "server_max_peak_mib"],
 }
@@ -80,10 +80,11 @@ def format_value(value: object) -> str:
 
 
 def format_report(report: dict[str, object]) -> str:
+    figures = FIGURES | {"metrics": sorted(name for name in report if name.startswith("metric_"))}
     return " ".join(
         f"{label}={'/'.join(format_value(report[name]) for name in names)}"
-        for label, names in FIGURES.items()
-        if all(name in report for name in names)
+        for label, names in figures.items()
+        if names and all(name in report for name in names)
     )
 
 

@@ -53,6 +53,9 @@ pub(crate) struct SessionOptions {
     /// Read back at most this many changed rows, chosen at random.
     #[arg(long, default_value_t = 2_000_000, help_heading = "Data")]
     pub verify_row_limit: usize,
+    /// Report the final sum over all servers of each of these metrics, named without `zograph_`.
+    #[arg(long = "metrics", value_delimiter = ',', help_heading = "Cluster")]
+    pub metric_names: Vec<String>,
     /// Kill every server and start new ones before the verification.
     #[arg(long, help_heading = "Data")]
     pub restart: bool,
@@ -458,6 +461,10 @@ impl Session {
     /// Verifies everything that was recorded, and completes `report`.
     pub(crate) async fn finish(&self, mut report: Report) -> Result<Report> {
         let cluster = self.cluster();
+        for name in &self.options.metric_names {
+            let values = cluster.read_metric_of_all(&format!("zograph_{name}")).await;
+            report.add(format!("metric_{name}"), values.into_iter().sum::<Option<f64>>());
+        }
         if self.options.restart {
             eprintln!("killing every server and starting new ones");
             cluster.restart_all_servers().await?;

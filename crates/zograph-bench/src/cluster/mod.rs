@@ -208,6 +208,7 @@ impl Cluster {
             proxies.push((link, proxy));
         }
         let ordinal = self.started_count.fetch_add(1, Ordering::Relaxed);
+        command.env("ZOGRAPH_ZONE", format!("zone-{}", ordinal % self.options.zone_count));
         let log_path = self.log_directory.join(format!("server-{ordinal}.log"));
         let process = Process::start(command, &log_path).await?;
         let mut url = format!("http://{}", process.address);

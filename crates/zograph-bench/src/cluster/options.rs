@@ -1,5 +1,6 @@
 //! Command-line options that describe the system under test.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +20,9 @@ pub(crate) struct ClusterOptions {
     /// Cache of each server, in MiB.
     #[arg(long, default_value_t = 256)]
     pub cache_mib: u64,
+    /// Distribute the servers evenly over this many zones, each with a shared cache of its own.
+    #[arg(long = "zones", default_value = "1")]
+    pub zone_count: NonZeroUsize,
     /// Start the servers with no connections between them.
     #[arg(long)]
     pub store_only: bool,

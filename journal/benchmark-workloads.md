@@ -1,0 +1,44 @@
+# Benchmarks of indexers and agents
+
+## Problem
+
+`zograph-bench` sent small commits and `/v1/read` requests. Real clients are indexers, whose commits read ranges and maintain an index, and agents, which
+query, follow the feed and work on branches. An import of the full graph took 8 minutes, so three alternating runs of two builds were impractical.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| The guard of an indexer commit | `equals` on a content hash needs the client to know the file's state. The most popular of 1.8 M files gets 67 of 1,000 commits a second, so nearly all of those would conflict, or the load would be closed-loop. A guard that always holds could not detect a server that ignores it | `less_than` on a generation, the time of the first attempt. About 1% of the commits are overtaken at 100/s. Each conflict must be justified by a logged commit of that file that was sent between the request and its response |
+| Which edges to replace | A file has 148 references on average, so replacing them would change far more than 20 rows | Its imports, of which it has 13, and the calls of some symbols |
+| The index | With it, small commits would not be comparable with earlier figures. Building it takes 157 s | The saved graph has it, and a run that does not need it drops it |
+| Checking a query under commits | A second query at a stated version would compare the product with itself | The replay evaluates each query. Incoming edges and names come from one pass over the generator, for the queried symbols only |
+| Checking 100 feed subscribers | Each could parse every row, but together they receive about 600 MB/s at 1,000 commits/s, by arithmetic | One parses, and the others must receive the same text |
+| Reusing the graph | A backup and a restore into an emulator's memory need two copies of 42 GB. One running emulator keeps the changes of earlier runs, and an upgrade locks the old build out | Hard links to an emulator's data directory on a memory file system, then `zograph upgrade` on the copy |
+
+The data directory has a cost. In one pair of runs at about 2,000 requests/s, the emulator used 209 µs of CPU for each request, against 126 µs from memory, and
+neither had an overdue response. It can therefore only be slower than its profile, and `store_overdue_responses_per_commit` shows when it was.
+
+The old `commits` waited for every write of the warm-up before it measured. That let a backlog drain, and split the time to recover from empty caches in two. The load is now continuous.
+
+With no store latency and 16 GiB for `zograph load`, the import takes 211 s.
+
+## Figures of commit 7664467
+
+A release build on an otherwise idle virtual machine of 32 AMD EPYC cores. 400 servers with 2 threads and 256 MiB of cache serve 959 M rows in 41.7 GB. Each run starts with
+empty caches, has 10 s of warm-up and 20 s of measurement, and resends a request for 15 s (`scripts/measure_scale.py`). No answer was wrong. Latencies are p50 / p99 in ms, of three runs.
+
+| Case | Commits | The other load | Block gets per commit, reads included | Committer's cores |
+|---|---|---|--:|--:|
+| 100 indexer commits/s, 2,000 reads/s | 146 / 234, 147 / 236, 146 / 232 | Reads 29 / 84 | 32 to 33 | 0.7 |
+| 1,000 indexer commits/s, 2,000 reads/s | 59 to 65% fail, and 11 to 12% conflict | Most reads fail | 12 to 13 | 1.4 to 1.5 |
+| 100 small commits/s, 2,000 queries/s without aggregations | 173 / 1,058, 155 / 244, 158 / 254 | Lookups 73 / 5,236, 43 / 138, 43 / 135. Traversals 143 / 5,568, 86 / 296, 84 / 296 | 71 to 84 | 0.8 |
+| The same with 3% aggregations | 200 / 602, 184 / 673, 196 / 599 | Lookups 7,082 / inf, 3,065 / inf, 2,052 / 12,233 | 107 to 118 | 0.4 to 0.5 |
+| 100 small commits/s, 100 feed subscribers | 4,020 / 14,218, 4,230 / 14,178, 10,555 / 21,824 | Over half of the deliveries were missing 15 s after the last commit. 0, 2 and 1 takeovers | 49 to 58 | 1.1 to 1.5 |
+| 100 small commits/s, 10 agents/s | 168 / 250, 167 / 267, 164 / 250 | Worst runs: fork 294 / 431, query 138 / 417, commit 198 / 346, merge from `main` 1,008 / 1,345, merge into `main` 399 / 768 | 24 to 26 | 0.4 to 0.5 |
+
+- The host delayed the machine's CPUs for 219 s in total during the first round of the query and agent cases, against 8 s in the others.
+- With aggregations, 16 to 27% of the emulator's responses were overdue, and with subscribers 36 to 74%. Those two rows show a collapse, but the emulator contributes to their latencies.
+- 60 aggregations a second are enough to delay every other query by seconds. On 10 M rows and four busy cores, their p99 was 4.6 to 21 s while lookups had 0.15 to 0.42 s.
+- The feed falls behind with few subscribers too. Four of them, with about the full graph's ratio of data to cache, lagged by 6 to 9 s (p50) within 9 s at 100 commits/s,
+  with no overdue response. The probable cause is that each subscriber's server reads the previous value of every changed row from cold blocks.

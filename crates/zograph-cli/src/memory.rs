@@ -2,7 +2,7 @@
 
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, System};
-use zograph::{DEFAULT_CACHE_BYTES, Error, ErrorCode, compute_default_memory_bytes};
+use zograph::{Error, ErrorCode, compute_default_memory_bytes};
 
 use crate::allocator::{compute_arena_bytes, release_freed_memory};
 
@@ -18,15 +18,29 @@ pub(crate) struct MemoryPlan {
     pub(crate) cache_bytes: u64,
 }
 
-/// Returns the lowest of the machine's memory, the limits of this process's control groups, and
-/// its resource limits.
-pub(crate) fn read_memory_limit() -> u64 {
-    let resource_limits = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
-    let limits = resource_limits.into_iter().chain([read_system_limit()]);
-    limits.flatten().filter(|&limit| limit > 0).min().unwrap_or(u64::MAX)
+/// The most memory that this process can get.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryLimit {
+    byte_count: u64,
+    /// Whether a control group sets it, so that it was meant for this process.
+    is_dedicated: bool,
 }
 
-fn read_system_limit() -> Option<u64> {
+/// Returns the lowest of the machine's memory, the limits of this process's control groups, and
+/// its resource limits.
+pub(crate) fn read_memory_limit() -> MemoryLimit {
+    let (machine_bytes, cgroup_bytes) = read_system_limits().unzip();
+    let resource_limits = [Resource::Data, Resource::As].map(|it| getrlimit(it).current);
+    let limits = resource_limits.into_iter().chain([machine_bytes]);
+    let other_bytes = limits.flatten().filter(|&limit| limit > 0).min().unwrap_or(u64::MAX);
+    match cgroup_bytes.flatten().filter(|limit| (1..other_bytes).contains(limit)) {
+        Some(byte_count) => MemoryLimit { byte_count, is_dedicated: true },
+        None => MemoryLimit { byte_count: other_bytes, is_dedicated: false },
+    }
+}
+
+/// Returns the machine's memory, and the limit of this process's control groups.
+fn read_system_limits() -> Option<(u64, Option<u64>)> {
     let mut system = System::new().ok()?;
     system.refresh_memory_specifics(MemoryRefreshKind::nothing().with_ram());
     let own_cgroup = sysinfo::get_current_pid().ok().and_then(|pid| {
@@ -35,7 +49,7 @@ fn read_system_limit() -> Option<u64> {
         system.process(pid)?.cgroup_limits()
     });
     let cgroup = own_cgroup.or_else(|| system.cgroup_limits());
-    Some(cgroup.map_or(system.total_memory(), |it| it.total_memory.min(system.total_memory())))
+    Some((system.total_memory(), cgroup.map(|it| it.total_memory)))
 }
 
 /// Returns how much more this process can allocate, with a margin for what is reserved but not yet
@@ -87,17 +101,23 @@ impl MemoryPlan {
     }
 }
 
-/// Resolves `--memory-mib` and `--cache-mib` for a process that can get `limit_bytes`.
+/// Resolves `--memory-mib` and `--cache-mib` for a process with `limit`.
 pub(crate) fn plan_memory(
     memory_mib: Option<u32>,
     cache_mib: Option<u32>,
-    limit_bytes: u64,
+    limit: MemoryLimit,
 ) -> Result<MemoryPlan, Error> {
     let [chosen_memory, chosen_cache] =
         [memory_mib, cache_mib].map(|mib| mib.map(|mib| u64::from(mib) << 20));
-    let default_bytes = compute_default_memory_bytes(chosen_cache.unwrap_or(0));
-    let memory_bytes = chosen_memory.unwrap_or(default_bytes.min(limit_bytes));
-    let cache_bytes = chosen_cache.unwrap_or(DEFAULT_CACHE_BYTES.min(memory_bytes / 8));
+    let (work_bytes, limit_bytes) =
+        (compute_default_memory_bytes(chosen_cache.unwrap_or(0)), limit.byte_count);
+    let uses_whole_limit = limit.is_dedicated && chosen_cache.is_none();
+    let default_bytes = if uses_whole_limit { limit_bytes } else { work_bytes.min(limit_bytes) };
+    let memory_bytes = chosen_memory.unwrap_or(default_bytes);
+    // An eighth of the memory that the threads need, and half of any more.
+    let default_cache_bytes =
+        memory_bytes.min(work_bytes) / 8 + memory_bytes.saturating_sub(work_bytes) / 2;
+    let cache_bytes = chosen_cache.unwrap_or(default_cache_bytes);
     let min_bytes = cache_bytes + MIN_REMAINING_BYTES;
     if let Some(memory_mib) = memory_mib.filter(|_| memory_bytes < min_bytes) {
         let (cache_mib, min_mib) = (cache_bytes >> 20, min_bytes >> 20);
@@ -146,12 +166,21 @@ mod tests {
             (None, Some(3072), 4096, (4096, 3072)),
             (None, Some(4096), 1024, (4224, 4096)),
             (Some(512), None, 65_536, (512, 64)),
+            (Some(8192), None, 65_536, (8192, 3328)),
             (Some(8192), Some(1024), 4096, (8192, 1024)),
         ] {
-            let plan = plan_memory(memory_mib, cache_mib, limit_mib << 20).unwrap();
+            let plan = plan_memory(
+                memory_mib,
+                cache_mib,
+                MemoryLimit { byte_count: limit_mib << 20, is_dedicated: false },
+            )
+            .unwrap();
             assert_eq!((plan.memory_bytes >> 20, plan.cache_bytes >> 20), expected_mib);
         }
-        let error = plan_memory(Some(512), Some(512), u64::MAX).unwrap_err();
+        let container = MemoryLimit { byte_count: 8 << 30, is_dedicated: true };
+        let plan = plan_memory(None, None, container).unwrap();
+        assert_eq!((plan.memory_bytes >> 20, plan.cache_bytes >> 20), (8192, 3328));
+        let error = plan_memory(Some(512), Some(512), container).unwrap_err();
         assert!(error.message.contains("at least 640"), "{error}");
     }
 }

@@ -1,7 +1,7 @@
 //! [`Cluster`]: this process's view of the members, and its calls to and from them.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,6 +21,17 @@ type Handler = Arc<dyn Fn(&[u8], u64) -> Option<BoxFuture<'static, Bytes>> + Sen
 /// A process's handle to the servers of its database. Cheap to clone.
 #[derive(Clone)]
 pub struct Cluster(pub(crate) Arc<State>);
+
+/// A handle that does not keep a [`Cluster`] alive, for its own transport.
+#[derive(Clone)]
+pub struct WeakCluster(Weak<State>);
+
+impl WeakCluster {
+    /// Returns the cluster, if it still exists.
+    pub fn upgrade(&self) -> Option<Cluster> {
+        self.0.upgrade().map(Cluster)
+    }
+}
 
 pub(crate) struct State {
     pub store: Store,
@@ -46,6 +57,21 @@ impl Cluster {
     pub fn new(store: Store, transport: Option<Arc<dyn Transport>>) -> Self {
         let (handlers, local_member, view, membership) = Default::default();
         Self(Arc::new(State { store, transport, handlers, local_member, view, membership }))
+    }
+
+    /// Returns a handle that does not keep this one alive.
+    pub fn downgrade(&self) -> WeakCluster {
+        WeakCluster(Arc::downgrade(&self.0))
+    }
+
+    /// Returns what this process has joined as.
+    pub fn get_local_member(&self) -> Option<&Member> {
+        self.0.local_member.get()
+    }
+
+    /// Whether the list that this process last read from its store has a member with `process_id`.
+    pub fn has_process(&self, process_id: u64) -> bool {
+        self.get_view().peers.values().any(|peer| peer.member().process_id == process_id)
     }
 
     /// Returns the members with which this process shares its cache; none before it has joined.

@@ -18,7 +18,7 @@ mod placement;
 mod transport;
 mod work;
 
-pub use cluster::Cluster;
+pub use cluster::{Cluster, WeakCluster};
 pub use local_network::{LocalNetwork, NetworkFault};
 pub use member_list::{MEMBER_LIST_KEY, Member};
 pub use message::{PEER_PROTOCOL, Service};

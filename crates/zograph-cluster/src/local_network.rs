@@ -1,8 +1,8 @@
 //! A [`Transport`] between members in one process, with faults, for tests of services.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use zograph_store::Store;
 
-use crate::cluster::State;
-use crate::{Cluster, Transport, TransportError};
+use crate::{Cluster, Transport, TransportError, WeakCluster};
 
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(1);
 
@@ -32,7 +31,7 @@ pub enum NetworkFault {
 /// Delivers calls to the clusters that it has created, for as long as they exist.
 #[derive(Default)]
 pub struct LocalNetwork {
-    clusters: Mutex<BTreeMap<String, Weak<State>>>,
+    clusters: Mutex<BTreeMap<String, WeakCluster>>,
     faults: Mutex<BTreeMap<String, Option<NetworkFault>>>,
     call_count: AtomicU64,
 }
@@ -41,7 +40,7 @@ impl LocalNetwork {
     /// Returns a cluster handle that receives the calls to `address`. It has not joined yet.
     pub fn create_cluster(self: &Arc<Self>, store: Store, address: &str) -> Cluster {
         let cluster = Cluster::new(store, Some(self.clone()));
-        self.clusters.lock().insert(address.to_owned(), Arc::downgrade(&cluster.0));
+        self.clusters.lock().insert(address.to_owned(), cluster.downgrade());
         cluster
     }
 
@@ -68,8 +67,8 @@ impl Transport for LocalNetwork {
             Some(NetworkFault::Delay(delay)) => sleep(delay).await,
             Some(NetworkFault::Damage) | None => {}
         }
-        let state = self.clusters.lock().get(address).and_then(Weak::upgrade);
-        let cluster = Cluster(state.ok_or(TransportError::Refused)?);
+        let cluster = self.clusters.lock().get(address).and_then(WeakCluster::upgrade);
+        let cluster = cluster.ok_or(TransportError::Refused)?;
         let mut response = Vec::from(cluster.handle_request(request).await);
         if fault == Some(NetworkFault::Damage)
             && let Some(offset) = call_index.checked_rem(response.len())

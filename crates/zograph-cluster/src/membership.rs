@@ -64,9 +64,9 @@ impl Cluster {
         if self.0.local_member.set(member.clone()).is_err() {
             return;
         }
-        let state = Arc::downgrade(&self.0);
+        let cluster = self.downgrade();
         self.set_handler::<ForwardChanges, _>(move |changes| {
-            if let Some(cluster) = state.upgrade().map(Self).filter(|_| !changes.is_empty()) {
+            if let Some(cluster) = cluster.upgrade().filter(|_| !changes.is_empty()) {
                 cluster.spawn_task(|it| async move { it.write_changes(changes).await });
             }
             std::future::ready(())

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use zograph_cluster::{Member, PEER_PROTOCOL, Peer, Priority, Service, WorkContext};
+use zograph_table::MemoryClass;
 
 use crate::{Node, Result};
 
@@ -30,8 +32,9 @@ pub struct MemberStatus {
 }
 
 impl Node {
-    /// Makes this process a member in `zone`, until [`shut_down`](Self::shut_down). It does nothing
-    /// in a process without an address. A failure is repaired while the process is in use.
+    /// Makes this process a member in `zone` that shares its cache, until
+    /// [`shut_down`](Self::shut_down). Call it at most once. It does nothing in a process without an
+    /// address. A failure is repaired while the process is in use.
     pub async fn join_cluster(&self, zone: Option<String>) {
         let Some(address) = self.options().address.clone() else { return };
         let context = Arc::downgrade(&self.context);
@@ -39,6 +42,10 @@ impl Node {
             let statistics = context.upgrade().map(|it| it.tables.get_cache_statistics());
             std::future::ready(statistics.map(|it| it.used_bytes))
         });
+        // The page cache already shares the files of a directory, and is faster than a peer.
+        if !self.store().is_directory() {
+            self.tables().share_cache(self.cluster());
+        }
         let member = Member {
             address,
             process_id: self.context.nonce,
@@ -48,6 +55,18 @@ impl Node {
             cache_bytes: self.options().cache_bytes,
         };
         self.cluster().join(member).await;
+    }
+
+    /// Answers a call of a [`Service`]. A large response counts in the budget until it is sent.
+    pub(crate) async fn answer_service_request(&self, request: Bytes) -> Bytes {
+        let response = self.cluster().handle_request(request).await;
+        self.tables().memory().count_bytes(MemoryClass::PeerTransfer, response)
+    }
+
+    /// Peers keep calling this process until their next owners have its chunks.
+    pub(crate) async fn leave_cluster(&self) {
+        self.tables().hand_over_cache().await;
+        self.cluster().leave().await;
     }
 
     /// Reads the member list, and asks each member for its status.

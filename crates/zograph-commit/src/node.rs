@@ -165,7 +165,7 @@ impl Node {
     #[boxed_future]
     pub async fn handle_peer_request(&self, request: Bytes) -> Bytes {
         if Cluster::is_service_request(&request) {
-            return self.cluster().handle_request(request).await;
+            return self.answer_service_request(request).await;
         }
         let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
         let create_read = |payload| Some(self.read_handler.get()?(self.clone(), payload));
@@ -223,7 +223,7 @@ impl Node {
         self.context.is_shut_down.store(true, Ordering::SeqCst);
         let branches = self.list_open_branches();
         let releases = join_all(branches.iter().map(|branch| branch.0.router.release_role()));
-        join(releases, self.cluster().leave()).await;
+        join(releases, self.leave_cluster()).await;
     }
 
     /// Returns the counters and the present roles.

@@ -122,6 +122,7 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
     let node_counters = node.counters.iter().map(|(counter, value)| {
         (counter.get_name(), counter.get_description().trim_end_matches('.'), *value)
     });
+    let shared = state.database.node().tables().get_shared_cache_statistics();
     let other_counters = [
         (
             "stalled_transfers_evicted",
@@ -129,7 +130,21 @@ pub(crate) fn encode_metrics(state: &State) -> Result<String, fmt::Error> {
             state.admission.get_eviction_count(),
         ),
         ("cache_hits", "Lookups that the cache answered", cache.hit_count),
-        ("cache_misses", "Lookups that needed the disk cache or the store", cache.miss_count),
+        ("cache_misses", "Lookups that needed the disk, a peer or the store", cache.miss_count),
+        ("block_gets", "Ranged gets of table files, also for peers", cache.store_get_count),
+        ("shared_cache_calls", "Misses sent to their owner", shared.call_count),
+        (
+            "shared_cache_fallbacks",
+            "Misses read from the store after a slow or failed call",
+            shared.fallback_count,
+        ),
+        ("shared_cache_hits", "Calls that this owner answered from memory", shared.hit_count),
+        ("shared_cache_misses", "Calls for which this owner started a load", shared.miss_count),
+        (
+            "shared_cache_received_chunks",
+            "Chunks received from a writer or a previous owner",
+            shared.received_chunk_count,
+        ),
         ("response_cache_hits", "Reads answered with a cached response", cache.response_hit_count),
     ];
     for (name, help, value) in node_counters.chain(other_counters) {

@@ -162,6 +162,7 @@ impl Service {
         node.transport = (!is_store_only)
             .then(|| Arc::new(PeerTransport::new(peer_secret.clone())) as Arc<dyn Transport>);
         let database = Database::new(store, node);
+        peer_secret.set_cluster(database.node().cluster());
         let router = Router::from(routes::build_router())
             .fallback(routes::refuse_unknown_path)
             .method_not_allowed_fallback(routes::refuse_unknown_method)
@@ -194,6 +195,10 @@ impl Service {
         request: Request,
         remote_address: Option<IpAddr>,
     ) -> Response {
+        // Health checks and scrapes must leave an idle database quiet.
+        if request.uri().path().starts_with("/v1/") {
+            self.get_database().node().cluster().record_activity();
+        }
         match routes::answer_public_request(&self.state, &request) {
             Some(response) => response,
             None => run_request(&self.state, &self.router, remote_address, request).await,

@@ -49,6 +49,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
         block_rows: 4,
         filter_rows: 8,
         fragment_rows: 24,
+        chunk_bytes: 400,
         whole_read_bytes: random.choose_item(&[0, 1 << 17]),
         ..TableOptions::default()
     };

@@ -114,6 +114,16 @@ async fn run_scenario(simulator: Simulator) {
         simulator
             .count_events(format!("counter/{}", counter.get_name()), cluster.sum_counter(counter));
     }
+    for statistics in cluster.list_shared_cache_statistics() {
+        for (name, count) in [
+            ("hit", statistics.hit_count),
+            ("miss", statistics.miss_count),
+            ("fallback", statistics.fallback_count),
+            ("received_chunk", statistics.received_chunk_count),
+        ] {
+            simulator.count_events(format!("shared_cache/{name}"), count);
+        }
+    }
 }
 
 async fn require_progress(session: &Arc<Session>) {

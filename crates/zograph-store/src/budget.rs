@@ -23,27 +23,32 @@ const DECAY_TIME: Duration = Duration::from_secs(2);
 ///
 /// Only a reserve can be saved for long. Otherwise hundreds of mostly idle processes would spend
 /// full buckets at the same moment, on a store that is slow because of their requests.
-pub(crate) struct Budget(Mutex<Balance>);
+pub struct RetryBudget(Mutex<Balance>);
 
 struct Balance {
     tokens: f64,
     updated_at: Instant,
 }
 
-impl Budget {
-    pub(crate) fn new() -> Self {
+impl Default for RetryBudget {
+    fn default() -> Self {
         Self(Mutex::new(Balance { tokens: RESERVE, updated_at: Instant::now() }))
     }
+}
 
-    pub(crate) fn record_success(&self) {
+impl RetryBudget {
+    /// Earns the token of one successful request.
+    pub fn record_success(&self) {
         self.try_add(RETRY_COST, 0.0);
     }
 
-    pub(crate) fn try_acquire_retry(&self) -> bool {
+    /// Asks to repeat a request that has failed.
+    pub fn try_acquire_retry(&self) -> bool {
         self.try_add(-RETRY_COST, 0.0)
     }
 
-    pub(crate) fn try_acquire_hedge(&self) -> bool {
+    /// Asks to repeat a request that is slow.
+    pub fn try_acquire_hedge(&self) -> bool {
         self.try_add(-HEDGE_COST, RETRY_FLOOR)
     }
 
@@ -71,14 +76,14 @@ mod tests {
     use super::*;
 
     /// Returns the number of hedges that are granted, and then of retries.
-    fn drain_budget(budget: &Budget) -> [usize; 2] {
-        [Budget::try_acquire_hedge, Budget::try_acquire_retry]
+    fn drain_budget(budget: &RetryBudget) -> [usize; 2] {
+        [RetryBudget::try_acquire_hedge, RetryBudget::try_acquire_retry]
             .map(|acquire| std::iter::from_fn(|| acquire(budget).then_some(())).count())
     }
 
     #[tokio::test(start_paused = true)]
     async fn hedges_leave_tokens_for_retries_and_only_the_reserve_outlasts_an_idle_period() {
-        let budget = Budget::new();
+        let budget = RetryBudget::default();
         (0..100).for_each(|_| budget.record_success());
         assert_eq!(drain_budget(&budget), [30, 40]);
 

@@ -39,6 +39,7 @@ pub use async_recursion::async_recursion as boxed_future;
 pub use backend::{
     Backend, ETag, ListPage, Object, ObjectInfo, SwapOutcome, TransferSize, UnorderedLister,
 };
+pub use budget::RetryBudget;
 pub use clock::StoreClock;
 pub use codec::{
     FORMAT_VERSION, check_counter, decode_object, deserialize_counter, encode_object,

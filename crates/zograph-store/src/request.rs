@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::budget::Budget;
+use crate::budget::RetryBudget;
 use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
 use crate::probe::PROBE_PREFIX;
@@ -60,7 +60,7 @@ pub(crate) struct RequestSender {
     /// When a get last showed that the link is saturated.
     slow_link_time: Mutex<Option<Instant>>,
     is_hedged: bool,
-    budget: Arc<Budget>,
+    budget: Arc<RetryBudget>,
     runtime: Runtime,
 }
 
@@ -68,7 +68,7 @@ impl RequestSender {
     pub(crate) fn new(
         operation: &'static str,
         runtime: Runtime,
-        budget: Arc<Budget>,
+        budget: Arc<RetryBudget>,
         latency: Arc<LatencyEstimator>,
         max_in_flight: usize,
         is_hedged: bool,

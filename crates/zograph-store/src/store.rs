@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::boxed_future;
-use crate::budget::Budget;
+use crate::budget::RetryBudget;
 use crate::clock::StoreClock;
 use crate::key::check_key;
 use crate::latency::LatencyEstimator;
@@ -71,7 +71,7 @@ impl Store {
     /// Wraps `backend` without sending a request.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime) -> Self {
         let is_hedged = backend.benefits_from_hedging();
-        let budget = Arc::new(Budget::new());
+        let budget = Arc::new(RetryBudget::default());
         let create_sender = |operation, latency, max_in_flight, is_hedged| {
             RequestSender::new(
                 operation,

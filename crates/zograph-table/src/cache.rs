@@ -27,11 +27,14 @@ use crate::memory::Handover;
 use crate::response_cache::ResponseCache;
 use crate::run::Manifest;
 use crate::scan::Listing;
-use crate::{Cell, FileId, Result, RunId};
+use crate::shared_cache::Chunk;
+use crate::{Cell, FileId, KeyRange, Result, RunId};
 
 /// The cache's own entry, plus the headers of the value and of its allocations.
 const EXTENT_OVERHEAD_BYTES: usize = 400;
 const ROW_OVERHEAD_BYTES: usize = 200;
+/// The allocations of the range in an excerpt's key, besides its bounds.
+const RANGE_OVERHEAD_BYTES: usize = 200;
 pub(crate) const MAX_CACHED_ROW_BYTES: usize = 4096;
 
 /// Counters since the cache was created, and its current size.
@@ -39,8 +42,10 @@ pub(crate) const MAX_CACHED_ROW_BYTES: usize = 4096;
 pub struct CacheStatistics {
     /// Rows and blocks that were served from memory.
     pub hit_count: u64,
-    /// Blocks, filters, indexes and manifests that were loaded from disk or the store.
+    /// Blocks, filters, indexes, manifests and lookups that needed the disk, a peer or the store.
     pub miss_count: u64,
+    /// Ranged gets for this process's reads and for those of its peers, without hedges and retries.
+    pub store_get_count: u64,
     /// Reads that were answered with a cached response.
     pub response_hit_count: u64,
     pub entry_count: u64,
@@ -82,12 +87,16 @@ type Item = Arc<dyn Cacheable>;
 type Loaded = (Item, Option<Arc<Handover>>);
 type Flight = Shared<oneshot::Receiver<Result<Loaded>>>;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum ItemKey {
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) enum ItemKey {
     /// A file and the offset of an extent. Files are immutable, so entries never become stale.
     Extent(FileId, u64),
     /// The hash of a tree and a range.
     Listing(u64),
+    /// The rows in a range of the block at an offset of a file.
+    Excerpt(FileId, u64, Arc<KeyRange>),
+    /// Bytes that are kept undecoded for the shared cache.
+    Stored(Chunk),
 }
 
 /// A run and the hash of a key.
@@ -104,8 +113,14 @@ struct CachedRow {
 pub(crate) struct MemoryWeighter;
 
 impl Weighter<ItemKey, Item> for MemoryWeighter {
-    fn weight(&self, _: &ItemKey, item: &Item) -> u64 {
-        (item.get_memory_bytes() + EXTENT_OVERHEAD_BYTES) as u64
+    fn weight(&self, key: &ItemKey, item: &Item) -> u64 {
+        let key_bytes = match key {
+            ItemKey::Excerpt(.., range) => {
+                range.start.len() + range.end.as_ref().map_or(0, Bytes::len) + RANGE_OVERHEAD_BYTES
+            }
+            _ => 0,
+        };
+        (key_bytes + item.get_memory_bytes() + EXTENT_OVERHEAD_BYTES) as u64
     }
 }
 
@@ -148,6 +163,7 @@ pub(crate) struct Cache {
     flights: Mutex<HashMap<ItemKey, Flight>>,
     hit_count: AtomicU64,
     miss_count: AtomicU64,
+    pub store_get_count: AtomicU64,
 }
 
 fn downcast_item<T: Cacheable>(item: Item) -> Option<Arc<T>> {
@@ -163,11 +179,12 @@ impl Cache {
             flights: Mutex::default(),
             hit_count: AtomicU64::new(0),
             miss_count: AtomicU64::new(0),
+            store_get_count: AtomicU64::new(0),
         }
     }
 
     pub(crate) fn get<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
-        downcast_item(self.extents.get(&ItemKey::Extent(file, extent.offset))?)
+        self.get_item(&ItemKey::Extent(file, extent.offset))
     }
 
     pub(crate) fn contains(&self, file: FileId, extent: &Extent) -> bool {
@@ -176,7 +193,40 @@ impl Cache {
 
     /// Like [`get`](Self::get), but does not count as a use for eviction.
     pub(crate) fn peek<T: Cacheable>(&self, file: FileId, extent: &Extent) -> Option<Arc<T>> {
-        downcast_item(self.extents.peek(&ItemKey::Extent(file, extent.offset))?)
+        self.peek_item(&ItemKey::Extent(file, extent.offset))
+    }
+
+    pub(crate) fn peek_item<T: Cacheable>(&self, key: &ItemKey) -> Option<Arc<T>> {
+        downcast_item(self.extents.peek(key)?)
+    }
+
+    fn get_item<T: Cacheable>(&self, key: &ItemKey) -> Option<Arc<T>> {
+        downcast_item(self.extents.get(key)?)
+    }
+
+    /// Returns the cached value or joins its load, if there is either.
+    pub(crate) fn find_load<T: Cacheable>(&self, key: &ItemKey) -> Option<Load<T>> {
+        let join_flight = || self.flights.lock().get(key).cloned().map(Load::Pending);
+        self.get_item(key).map(Load::Ready).or_else(join_flight)
+    }
+
+    pub(crate) fn insert(&self, key: ItemKey, item: Item) {
+        self.extents.insert(key, item);
+    }
+
+    pub(crate) fn remove(&self, key: &ItemKey) {
+        self.extents.remove(key);
+    }
+
+    pub(crate) fn list_stored_chunks(&self) -> Vec<Chunk> {
+        let get_chunk =
+            |(key, _)| if let ItemKey::Stored(chunk) = key { Some(chunk) } else { None };
+        self.extents.iter().filter_map(get_chunk).collect()
+    }
+
+    /// Whether a new item is likely to evict nothing. Shards never fill completely.
+    pub(crate) fn has_free_space(&self) -> bool {
+        self.extents.weight() < self.extents.capacity() / 5 * 4
     }
 
     /// Returns the cached value or joins its load. If there is neither, it also returns a
@@ -186,18 +236,28 @@ impl Cache {
         file: FileId,
         extent: &Extent,
     ) -> (Load<T>, Option<Promise>) {
-        if let Some(value) = self.get(file, extent) {
+        let claim = self.claim_item(ItemKey::Extent(file, extent.offset));
+        if claim.1.is_some() {
+            self.count_miss();
+        }
+        claim
+    }
+
+    /// Like [`claim`](Self::claim) for any kind of item. It counts no miss.
+    pub(crate) fn claim_item<T: Cacheable>(
+        self: &Arc<Self>,
+        key: ItemKey,
+    ) -> (Load<T>, Option<Promise>) {
+        if let Some(value) = self.get_item(&key) {
             return (Load::Ready(value), None);
         }
-        let key = ItemKey::Extent(file, extent.offset);
-        match self.flights.lock().entry(key) {
+        match self.flights.lock().entry(key.clone()) {
             MapEntry::Occupied(flight) => (Load::Pending(flight.get().clone()), None),
             MapEntry::Vacant(vacancy) => {
                 // A load may have finished between the first lookup and the lock.
-                if let Some(value) = self.get(file, extent) {
+                if let Some(value) = self.get_item(&key) {
                     return (Load::Ready(value), None);
                 }
-                self.miss_count.fetch_add(1, Relaxed);
                 let (sender, receiver) = oneshot::channel();
                 let flight = vacancy.insert(receiver.shared()).clone();
                 let registration = Registration { cache: self.clone(), key, is_active: true };
@@ -239,6 +299,10 @@ impl Cache {
         cell
     }
 
+    pub(crate) fn count_miss(&self) {
+        self.miss_count.fetch_add(1, Relaxed);
+    }
+
     pub(crate) fn count_hit(&self) {
         self.count_hits(1);
     }
@@ -262,6 +326,7 @@ impl Cache {
         CacheStatistics {
             hit_count: self.hit_count.load(Relaxed),
             miss_count: self.miss_count.load(Relaxed),
+            store_get_count: self.store_get_count.load(Relaxed),
             response_hit_count: self.responses.hit_count.load(Relaxed),
             entry_count: (self.extents.len() + self.rows.len() + response_count) as u64,
             used_bytes: self.extents.weight() + self.rows.weight() + response_bytes,
@@ -320,6 +385,12 @@ impl Promise {
         self.hand_over(result, None);
     }
 
+    /// Wakes the waiters with `item`, which is cached under another key.
+    pub(crate) fn complete_uncached(self, item: Item) {
+        drop(self.registration);
+        let _ = self.sender.send(Ok((item, None)));
+    }
+
     /// Ends the load, and returns true, if nobody waits for it.
     pub(crate) fn cancel_if_abandoned(&mut self) -> bool {
         let Registration { cache, key, is_active } = &mut self.registration;
@@ -340,7 +411,7 @@ impl Promise {
         let Self { registration, sender } = self;
         let result = result.map(|value| Arc::new(value) as Item);
         if let Ok(item) = &result {
-            registration.cache.extents.insert(registration.key, item.clone());
+            registration.cache.extents.insert(registration.key.clone(), item.clone());
         }
         drop(registration);
         // Sending fails if every waiter has gone, which is not an error.

@@ -45,7 +45,7 @@ impl Entry {
 }
 
 /// A half-open range of keys in byte order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct KeyRange {
     /// Inclusive.
     pub start: Bytes,
@@ -67,6 +67,18 @@ impl KeyRange {
             Bytes::from(end)
         });
         Self { start: Bytes::copy_from_slice(prefix), end }
+    }
+
+    /// The range that has only `key`.
+    pub(crate) fn from_key(key: &[u8]) -> Self {
+        let end = Bytes::from([key, &[0]].concat());
+        Self { start: end.slice(..key.len()), end: Some(end) }
+    }
+
+    /// A copy that keeps no larger buffer alive.
+    pub(crate) fn copy_bounds(&self) -> Self {
+        let end = self.end.as_deref().map(Bytes::copy_from_slice);
+        Self { start: Bytes::copy_from_slice(&self.start), end }
     }
 
     /// Narrows the range to the keys greater than `key`.

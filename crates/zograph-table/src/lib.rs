@@ -23,6 +23,7 @@ mod partial_output;
 mod response_cache;
 mod run;
 mod scan;
+mod shared_cache;
 mod table_store;
 mod verify;
 mod writer;
@@ -40,6 +41,7 @@ pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, Series, prefetch_row
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
 pub use scan::{EmptyRanges, ScanOptions, ScannedTree, Scanner};
+pub use shared_cache::SharedCacheStatistics;
 pub use table_store::{TableOptions, TableStore};
 pub use verify::{RunVerifier, StoredFile};
 pub use writer::RunWriter;

@@ -161,14 +161,15 @@ impl TableStore {
         let Some(handle) = index.blocks.get(index.block_keys.count_keys_below(key)) else {
             return Ok(None);
         };
-        let block = self.load_block(file, handle).await?;
+        let block = self.load_row(&entry.fragment, &index, handle, key).await?;
         let Ok(row_index) = block.keys.search(key) else {
             // No lookup waits for a filter. It is loaded once an absent key shows its use, so the
             // filters of runs that hold nearly every requested key take no cache space.
             if filter.is_none()
                 && filter_extent.length <= cache.get_extent_capacity() / MIN_CACHED_FILTER_COUNT
+                && self.find_shared_cache().is_none_or(|it| it.admit_extent(file, filter_extent))
             {
-                self.prefetch_filter(file, *filter_extent);
+                self.prefetch_filter(&entry.fragment, *filter_extent);
             }
             return Ok(None);
         };

@@ -68,7 +68,7 @@ impl Handover {
 }
 
 struct CountedValue {
-    bytes: Box<[u8]>,
+    bytes: Bytes,
     _reservation: Reservation,
 }
 
@@ -85,12 +85,21 @@ impl MemoryBudget {
         (byte_count >= MIN_COUNTED_BLOCK_BYTES).then(reserve).transpose()
     }
 
+    /// Returns `bytes`, which, if they are large, count in `class` until they are dropped.
+    pub fn count_bytes(&self, class: MemoryClass, bytes: Bytes) -> Bytes {
+        if bytes.len() < MIN_COUNTED_VALUE_BYTES {
+            return bytes;
+        }
+        let _reservation = self.force_reserve(class, bytes.len());
+        Bytes::from_owner(CountedValue { bytes, _reservation })
+    }
+
     /// Copies `value`. A large one counts until the copy is dropped.
     pub(crate) fn copy_value(&self, value: &[u8]) -> Result<Bytes> {
         if value.len() < MIN_COUNTED_VALUE_BYTES {
             return Ok(Bytes::copy_from_slice(value));
         }
         let _reservation = self.try_reserve(choose_row_class(value.len()), value.len())?;
-        Ok(Bytes::from_owner(CountedValue { bytes: value.into(), _reservation }))
+        Ok(Bytes::from_owner(CountedValue { bytes: Bytes::copy_from_slice(value), _reservation }))
     }
 }

@@ -69,11 +69,13 @@ pub enum MemoryClass {
     Encoding,
     /// The recent batches and replies that committers keep. They keep fewer beyond the maximum.
     Committer,
+    /// Chunks of the shared cache that are being loaded or sent, and unsent responses to peers.
+    PeerTransfer,
 }
 
 /// Each class in the order of its declaration, with its name, its share and its maximum, in percent
 /// of the budget.
-const CLASSES: [(MemoryClass, &str, usize, usize); 19] = [
+const CLASSES: [(MemoryClass, &str, usize, usize); 20] = [
     (MemoryClass::SmallRequest, "small_request", 4, 100),
     (MemoryClass::SmallRead, "small_read", 3, 30),
     (MemoryClass::SmallWrite, "small_write", 5, 100),
@@ -93,6 +95,7 @@ const CLASSES: [(MemoryClass, &str, usize, usize); 19] = [
     (MemoryClass::ReadAhead, "read_ahead", 0, 10),
     (MemoryClass::Encoding, "encoding", 0, 20),
     (MemoryClass::Committer, "committer", 0, 5),
+    (MemoryClass::PeerTransfer, "peer_transfer", 0, 10),
 ];
 
 /// Returns the memory of a process that has chosen only the capacity of its block cache.
@@ -310,7 +313,7 @@ impl MemoryBudget {
                 &[]
             }
             Columns | ReadAhead => &[],
-            Cache => &[Columns],
+            Cache | MemoryClass::PeerTransfer => &[Columns],
             SmallRequest | SmallRead | Request => &[Columns, Cache],
             _ => &[Columns, Cache, Request],
         };

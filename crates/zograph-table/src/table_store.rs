@@ -1,9 +1,11 @@
-//! [`TableStore`] and its loads from the object store into the cache.
+//! [`TableStore`] and its loads from peers and the object store into the cache.
 
 use std::any::Any;
-use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use zograph_store::{Runtime, Store};
 
 use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
@@ -11,8 +13,9 @@ use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment
 use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, choose_row_class};
 use crate::partial_output::UploadedKeys;
 use crate::run::{Manifest, ManifestLocation};
+use crate::shared_cache::{Chunk, SharedCacheState};
 use crate::{
-    CacheStatistics, DiskCache, FileId, MemoryBudget, MemoryClass, Result, Run,
+    CacheStatistics, DiskCache, FileId, KeyRange, MemoryBudget, MemoryClass, Result, Run,
     compute_default_memory_bytes,
 };
 
@@ -35,6 +38,8 @@ pub struct TableOptions {
     pub fragment_bytes: u64,
     /// A fragment up to this stored size is read in one request, together with its index.
     pub whole_read_bytes: u64,
+    /// The shared cache assigns files to servers in parts of about this stored size. Not zero.
+    pub chunk_bytes: u64,
     /// The percentage of the cache that holds single rows found by point lookups.
     pub row_cache_percent: u8,
     /// The memory of the process, cache included. See [`compute_default_memory_bytes`] for `None`.
@@ -51,6 +56,7 @@ impl Default for TableOptions {
             // With its last row and its index, the file fits a buffer of 32 MiB.
             fragment_bytes: 30 << 20,
             whole_read_bytes: 128 << 10,
+            chunk_bytes: 1 << 20,
             row_cache_percent: 25,
             memory_bytes: None,
         }
@@ -61,6 +67,7 @@ pub(crate) struct TableStoreState {
     store: Store,
     pub cache: Arc<Cache>,
     disk_cache: Option<DiskCache>,
+    pub shared_cache: OnceLock<Arc<SharedCacheState>>,
     pub options: TableOptions,
     pub memory: MemoryBudget,
     extension: OnceLock<Arc<dyn Any + Send + Sync>>,
@@ -93,11 +100,10 @@ impl TableStore {
         let memory_bytes =
             options.memory_bytes.unwrap_or_else(|| compute_default_memory_bytes(cache_bytes));
         let memory = MemoryBudget::for_process(memory_bytes, cache_bytes);
-        let extension = OnceLock::new();
-        Self(
-            Arc::new(TableStoreState { store, cache, disk_cache, options, memory, extension }),
-            None,
-        )
+        let (shared_cache, extension) = Default::default();
+        let state =
+            TableStoreState { store, cache, disk_cache, shared_cache, options, memory, extension };
+        Self(Arc::new(state), None)
     }
 
     /// Returns the value that a higher layer keeps with these tables, such as a cache of what it
@@ -126,25 +132,43 @@ impl TableStore {
         self.store().runtime()
     }
 
-    pub(crate) async fn read_slice(&self, file: FileId, range: Range<u64>) -> Result<FileSlice> {
-        let offset = range.start;
-        Ok(FileSlice { file, offset, bytes: self.store().get_range(&file.to_key(), range).await? })
+    pub(crate) async fn read_from_store(&self, part: Chunk) -> Result<FileSlice> {
+        self.0.cache.store_get_count.fetch_add(1, Relaxed);
+        let (file, offset) = (part.file, part.get_range().start);
+        let bytes = self.store().get_range(&file.to_key(), part.get_range()).await?;
+        Ok(FileSlice { file, offset, bytes })
     }
 
-    /// Unless `extent` is cached or being loaded, reads from `read_offset` to its end in a
-    /// detached task, and caches the result of `decode`.
+    /// Returns a slice with the ascending `extents` of `chunk`: from its owner, or else `part` of
+    /// the file, which includes them, from the store.
+    async fn read_extents(
+        &self,
+        chunk: Chunk,
+        extents: &[Extent],
+        part: Chunk,
+    ) -> Result<FileSlice> {
+        // A scan that began without peers may have requested blocks beyond the chunk.
+        match self.find_shared_cache().filter(|_| part.get_range().end <= chunk.get_range().end) {
+            Some(shared) => shared.read_extents(chunk, part, extents).boxed().await,
+            None => self.read_from_store(part).await,
+        }
+    }
+
+    /// Unless `extent` of `chunk` is cached or being loaded, reads from `read_offset` to its end in
+    /// a detached task, and caches the result of `decode`.
     fn load_extent<T: Cacheable>(
         &self,
-        file: FileId,
+        chunk: Chunk,
         extent: Extent,
         read_offset: u64,
         decode: impl FnOnce(&Self, &FileSlice) -> Result<T> + Send + 'static,
     ) -> Load<T> {
-        let (load, promise) = self.0.cache.claim(file, &extent);
+        let (load, promise) = self.0.cache.claim(chunk.file, &extent);
         if let Some(promise) = promise {
             let tables = self.clone();
             let task = async move {
-                let slice = tables.read_slice(file, read_offset..extent.get_range().end).await;
+                let part = Chunk::new(chunk.file, read_offset..extent.get_range().end);
+                let slice = tables.read_extents(chunk, &[extent], part).await;
                 promise.complete(slice.and_then(|slice| decode(&tables, &slice)));
             };
             self.runtime().spawn(task).detach();
@@ -156,7 +180,8 @@ impl TableStore {
         match run.0.manifest {
             ManifestLocation::Inline(ref manifest) => Load::Ready(manifest.clone()),
             ManifestLocation::Stored(file, extent) => {
-                self.load_extent(file, extent, extent.offset, move |_, slice| {
+                let chunk = Chunk::new(file, extent.get_range());
+                self.load_extent(chunk, extent, extent.offset, move |_, slice| {
                     Manifest::decode(file, slice.verify_extent(&extent)?)
                 })
             }
@@ -178,7 +203,8 @@ impl TableStore {
         let extent = fragment.index_extent;
         let is_small = fragment.get_stored_bytes() <= self.0.options.whole_read_bytes;
         let read_offset = if is_small { fragment.offset } else { extent.offset };
-        self.load_extent(fragment.file, extent, read_offset, move |tables, slice| {
+        let chunk = fragment.find_metadata_chunk(&extent, self.0.options.chunk_bytes);
+        self.load_extent(chunk, extent, read_offset, move |tables, slice| {
             let index = FragmentIndex::decode(slice, &extent)?;
             if is_small {
                 tables.cache_fragment(slice, &index);
@@ -207,15 +233,34 @@ impl TableStore {
         self.0.cache.fill(fill);
     }
 
-    pub(crate) fn prefetch_filter(&self, file: FileId, extent: Extent) {
-        self.load_extent(file, extent, extent.offset, move |_, slice| {
+    pub(crate) fn prefetch_filter(&self, fragment: &Fragment, extent: Extent) {
+        let chunk = fragment.find_metadata_chunk(&extent, self.0.options.chunk_bytes);
+        self.load_extent(chunk, extent, extent.offset, move |_, slice| {
             slice.decode_extent(&extent, BloomFilter::decode)
         });
     }
 
-    pub(crate) fn load_block(&self, file: FileId, handle: &BlockHandle) -> Load<Block> {
-        let (load, promise) = self.claim_block(file, handle);
-        self.fetch_blocks(file, promise.into_iter().map(|promise| (*handle, promise)).collect());
+    /// Loads a block that has the row of `key` if the block of `handle` does.
+    pub(crate) fn load_row(
+        &self,
+        fragment: &Fragment,
+        index: &FragmentIndex,
+        handle: &BlockHandle,
+        key: &[u8],
+    ) -> Load<Block> {
+        if let Some(block) = self.0.cache.get(fragment.file, &handle.extent) {
+            self.0.cache.count_hit();
+            return Load::Ready(block);
+        }
+        let chunk = fragment.find_block_chunk(index, handle, self.0.options.chunk_bytes);
+        let shared = self.find_shared_cache();
+        if let Some(load) =
+            shared.and_then(|it| it.load_excerpt(chunk, handle, KeyRange::from_key(key)))
+        {
+            return load;
+        }
+        let (load, promise) = self.claim_block(chunk.file, handle);
+        self.fetch_blocks(chunk, promise.into_iter().map(|promise| (*handle, promise)).collect());
         load
     }
 
@@ -231,28 +276,28 @@ impl TableStore {
         claim
     }
 
-    /// Returns `range` of `file` with its `blocks`, from the disk cache if that has them all.
-    async fn read_blocks(
+    /// Returns a slice with `extents`, from the disk cache if that has them all, or else from `read`.
+    pub(crate) async fn read_through_disk(
         &self,
         file: FileId,
-        range: Range<u64>,
-        blocks: Vec<Extent>,
+        extents: &[Extent],
+        read: BoxFuture<'_, Result<FileSlice>>,
     ) -> Result<FileSlice> {
-        let Some(disk_cache) = &self.0.disk_cache else {
-            return self.read_slice(file, range).await;
-        };
-        if let Some(slice) = disk_cache.read_extents(self.runtime(), file, &blocks).await {
+        let Some(disk_cache) = &self.0.disk_cache else { return read.await };
+        if let Some(slice) = disk_cache.read_extents(self.runtime(), file, extents).await {
             return Ok(slice);
         }
-        let slice = self.read_slice(file, range).await?;
-        disk_cache.write_extents(self.runtime(), slice.clone(), blocks);
+        let slice = read.await?;
+        disk_cache.write_extents(self.runtime(), slice.clone(), extents.to_vec());
         Ok(slice)
     }
 
-    /// Completes the promises for ascending blocks of `file` with one request, in a detached task.
-    pub(crate) fn fetch_blocks(&self, file: FileId, mut blocks: Vec<(BlockHandle, Promise)>) {
-        let Some(((first, _), (last, _))) = blocks.first().zip(blocks.last()) else { return };
-        let range = first.extent.offset..last.extent.get_range().end;
+    /// Completes the promises for ascending blocks, of which the first is in `chunk`, with one
+    /// request in a detached task.
+    pub(crate) fn fetch_blocks(&self, chunk: Chunk, mut blocks: Vec<(BlockHandle, Promise)>) {
+        if blocks.is_empty() {
+            return;
+        }
         let tables = self.clone();
         let sizes = blocks.iter().map(|(handle, _)| handle.memory_bytes as usize);
         let large_bytes: usize = sizes.filter(|&size| size >= MIN_COUNTED_BLOCK_BYTES).sum();
@@ -273,8 +318,10 @@ impl TableStore {
                     return promises.for_each(|it| it.complete::<Block>(Err(error.clone())));
                 }
             };
-            let extents = blocks.iter().map(|(handle, _)| handle.extent).collect();
-            let slice = tables.read_blocks(file, range, extents).await;
+            let extents = Vec::from_iter(blocks.iter().map(|(handle, _)| handle.extent));
+            let read =
+                tables.read_extents(chunk, &extents, Chunk::from_extents(chunk.file, &extents));
+            let slice = tables.read_through_disk(chunk.file, &extents, read.boxed()).await;
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {
                 for (handle, promise) in blocks {

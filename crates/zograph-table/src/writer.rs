@@ -8,6 +8,7 @@ use crate::cache::CacheFill;
 use crate::entry::RowRef;
 use crate::format::{Extent, FinishedFile, FragmentFileBuilder, create_write_error};
 use crate::run::{Manifest, ManifestEntry, ManifestLocation};
+use crate::shared_cache::Chunk;
 use crate::{FileKind, FileNamer, Result, Run, TableStore};
 
 /// The uploads that [`RunWriter::wait_for_uploads`] leaves in flight.
@@ -153,6 +154,10 @@ impl TableStore {
         if let Some(uploaded_keys) = &self.1 {
             uploaded_keys.lock().push(key.clone());
         }
+        // The transfers are faster than the put, so the owners have the file before it is published.
+        if let Some(shared) = self.find_shared_cache() {
+            shared.distribute_file(file.bytes.clone(), file.chunks);
+        }
         self.store().put_immutable(&key, file.bytes).await?;
         self.0.cache.fill(file.cache_fill);
         Ok(())
@@ -188,7 +193,9 @@ impl TableStore {
         let run = Run::new(self.runtime(), namer, &manifest.entries, location);
         let mut cache_fill = CacheFill::new(file, 0);
         cache_fill.add(&extent, manifest);
-        self.upload_file(FinishedFile { file, bytes, fragments: Vec::new(), cache_fill }).await?;
+        let chunks = vec![Chunk::new(file, extent.get_range())];
+        self.upload_file(FinishedFile { file, bytes, fragments: Vec::new(), chunks, cache_fill })
+            .await?;
         Ok(Some(run))
     }
 }

@@ -50,7 +50,7 @@ pub(super) struct ServeArguments {
     /// PEM private key of the certificate
     #[arg(long, env = "ZOGRAPH_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
-    /// Memory of the whole process; work beyond it is throttled [default: 256 for each thread, at least 2048, at most the container's limit]
+    /// Memory of the whole process; work beyond it is throttled [default: the container's limit, or else 256 for each thread and at least 2048]
     #[arg(long, env = "ZOGRAPH_MEMORY_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(MIN_MEMORY_MIB..))]
     memory_mib: Option<u32>,
     /// Requests in flight; one client gets at most half

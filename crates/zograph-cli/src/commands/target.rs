@@ -31,7 +31,7 @@ pub(super) struct StoreArguments {
     /// Accept a store that applies If-Match to a missing key, which can hide the loss of commits
     #[arg(long, env = "ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", value_parser = BoolishValueParser::new(), global = true)]
     allow_unsafe_if_match: bool,
-    /// Size of the cache of table blocks [default: 256, or an eighth of the memory if that is less]
+    /// Size of the cache of table blocks [default: an eighth of the memory that the threads need, and half of any more]
     #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]
     cache_mib: Option<u32>,
 }

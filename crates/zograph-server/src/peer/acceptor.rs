@@ -87,7 +87,7 @@ impl PeerAcceptor {
     async fn serve_connection(&self, upgrade: OnUpgrade, proofs: Proofs) -> io::Result<()> {
         let authenticate = async {
             let mut stream = adopt_stream(upgrade.await.map_err(io::Error::other)?)?;
-            proofs.verify_client(&self.secret.store_proof, &mut stream).await.map(|()| stream)
+            proofs.verify_client(&self.secret, &mut stream).await.map(|()| stream)
         };
         let (reader, writer) = timeout(READ_TIMEOUT, authenticate).await??.into_inner();
         // Holds at most one reply per call, and closes after the last call's reply.

@@ -6,11 +6,12 @@
 //!
 //! A copy of a store has the same secret, and the store proofs of the original's processes. Each side
 //! therefore looks for the other's `store_proof` in its own store. After its proof, the client sends
-//! its store nonce, and one of the server's that it has not found, or 0. The server answers with one
-//! byte, whether its store has the client's object, and if so with its own store nonce.
+//! its store nonce, one of the server's that it has not found or 0, and its process ID. The server
+//! answers with one byte, whether its store has the client's object, and if so with its own store
+//! nonce and process ID. An entry of that ID in the member list proves the same, and needs no get.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -21,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
+use zograph_cluster::{Cluster, WeakCluster};
 use zograph_store::Store;
 
 use super::store_proof::StoreProof;
@@ -30,7 +32,7 @@ use crate::tls::{self, ChannelBinding, Stream};
 /// The path of the upgrade request.
 pub(crate) const PEER_PATH: &str = "/v1/peer";
 
-const PROTOCOL: &str = "zograph-peer/3";
+const PROTOCOL: &str = "zograph-peer/4";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
 const SECRET_KEY: &str = "access/peer-secret";
@@ -43,6 +45,15 @@ pub(crate) struct PeerSecret {
     store: Store,
     secret: OnceCell<[u8; 32]>,
     pub(super) store_proof: StoreProof,
+    cluster: OnceLock<WeakCluster>,
+}
+
+/// What a peer can look for in its own store.
+#[derive(Clone, Copy)]
+pub(super) struct StoreClaim {
+    pub nonce: u64,
+    /// 0 for a process that is no member.
+    process_id: u64,
 }
 
 impl PeerSecret {
@@ -51,7 +62,25 @@ impl PeerSecret {
             store_proof: StoreProof::new(store.clone()),
             store,
             secret: OnceCell::new(),
+            cluster: OnceLock::new(),
         })
+    }
+
+    /// Makes the member list of `cluster` a proof of the store.
+    pub(crate) fn set_cluster(&self, cluster: &Cluster) {
+        self.cluster.get_or_init(|| cluster.downgrade());
+    }
+
+    /// Returns what this process presents with `nonce`.
+    pub(super) fn create_claim(&self, nonce: u64) -> StoreClaim {
+        let cluster = self.cluster.get().and_then(WeakCluster::upgrade);
+        let process_id = cluster.and_then(|it| Some(it.get_local_member()?.process_id));
+        StoreClaim { nonce, process_id: process_id.unwrap_or(0) }
+    }
+
+    pub(super) fn is_listed_member(&self, claim: StoreClaim) -> bool {
+        let cluster = self.cluster.get().and_then(WeakCluster::upgrade);
+        cluster.is_some_and(|it| it.has_process(claim.process_id))
     }
 
     /// Returns what a call to a peer needs: the secret, and the nonce of a store proof other than
@@ -101,21 +130,26 @@ impl Proofs {
     /// Reads the client's proof and its store proof, the first bytes after the upgrade.
     pub(super) async fn verify_client(
         &self,
-        store_proof: &StoreProof,
+        secret: &PeerSecret,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<()> {
         let mut proof = [0; 32];
         stream.read_exact(&mut proof).await?;
         verify_proof(self.client, proof)?;
         let (nonce, rejected_nonce) = (stream.read_u64().await?, stream.read_u64().await?);
-        if !store_proof.verify_client_nonce(nonce).await.map_err(io::Error::other)? {
+        let claim = StoreClaim { nonce, process_id: stream.read_u64().await? };
+        let store_proof = &secret.store_proof;
+        if !secret.is_listed_member(claim)
+            && !store_proof.verify_client_nonce(nonce).await.map_err(io::Error::other)?
+        {
             stream.write_u8(0).await?;
             stream.flush().await?;
             return Err(create_other_store_error());
         }
         let own_nonce = store_proof.prepare_nonce(Some(rejected_nonce)).await;
-        let own_nonce = own_nonce.map_err(io::Error::other)?;
-        stream.write_all(&[&[1][..], &own_nonce.to_be_bytes()].concat()).await?;
+        let own_claim = secret.create_claim(own_nonce.map_err(io::Error::other)?);
+        let fields = [own_claim.nonce, own_claim.process_id].map(u64::to_be_bytes);
+        stream.write_all(&[&[1][..], fields.as_flattened()].concat()).await?;
         stream.flush().await
     }
 }
@@ -161,14 +195,14 @@ pub(super) fn answer_upgrade(
 }
 
 /// Opens an authenticated connection to `address`: `HOST:PORT`, or `https://HOST:PORT` for TLS.
-/// Returns it with the peer's store nonce, which is not `rejected_peer_nonce`, or `None` if the peer's
-/// store has no store proof with `store_nonce`.
+/// Returns it with the peer's claim, whose nonce is not `rejected_peer_nonce`, or `None` if the peer's
+/// store does not confirm `claim`.
 pub(super) async fn connect_to_peer(
     secret: &[u8; 32],
-    store_nonce: u64,
+    claim: StoreClaim,
     rejected_peer_nonce: Option<u64>,
     address: &str,
-) -> io::Result<Option<(TokioIo<Upgraded>, u64)>> {
+) -> io::Result<Option<(TokioIo<Upgraded>, StoreClaim)>> {
     let tls_authority = address.strip_prefix("https://");
     let authority = tls_authority.unwrap_or(address);
     let socket = TcpStream::connect(authority).await?;
@@ -198,14 +232,15 @@ pub(super) async fn connect_to_peer(
         verify_proof(proofs.server, parse_header(response.headers(), PROOF_HEADER)?)?;
         let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
         let mut stream = TokioIo::new(upgraded);
-        let nonces = [store_nonce, rejected_peer_nonce.unwrap_or(0)].map(u64::to_be_bytes);
-        stream.write_all(&[&proofs.client.as_bytes()[..], nonces.as_flattened()].concat()).await?;
+        let fields =
+            [claim.nonce, rejected_peer_nonce.unwrap_or(0), claim.process_id].map(u64::to_be_bytes);
+        stream.write_all(&[&proofs.client.as_bytes()[..], fields.as_flattened()].concat()).await?;
         stream.flush().await?;
         if stream.read_u8().await? != 1 {
             return Ok(None);
         }
-        let peer_nonce = stream.read_u64().await?;
-        Ok(Some((stream, peer_nonce)))
+        let (nonce, process_id) = (stream.read_u64().await?, stream.read_u64().await?);
+        Ok(Some((stream, StoreClaim { nonce, process_id })))
     };
     let drive_connection = async { connection.with_upgrades().await.map_err(io::Error::other) };
     Ok(tokio::try_join!(upgrade, drive_connection)?.0)

@@ -18,7 +18,7 @@ use super::frames::{
     Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length, get_permit_count,
     write_frames,
 };
-use super::handshake::{PeerSecret, connect_to_peer, create_other_store_error};
+use super::handshake::{PeerSecret, StoreClaim, connect_to_peer, create_other_store_error};
 
 /// The time limit for name resolution, TCP, TLS and the upgrade together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -148,9 +148,13 @@ impl ConnectionTask {
                 tracing::warn!(%error, "cannot read the peer secret or write the store proof");
                 TransportError::Failed
             })?;
-            let connect = connect_to_peer(secret, nonce, rejected_peer_nonce, peer);
+            let connect =
+                connect_to_peer(secret, self.secret.create_claim(nonce), rejected_peer_nonce, peer);
             match timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from).flatten() {
-                Ok(Some((stream, peer_nonce))) => {
+                Ok(Some((stream, claim))) if self.secret.is_listed_member(claim) => {
+                    return Ok(stream);
+                }
+                Ok(Some((stream, StoreClaim { nonce: peer_nonce, .. }))) => {
                     let is_same_store = self.secret.store_proof.verify_nonce(peer_nonce).await;
                     if is_same_store.map_err(|error| {
                         tracing::warn!(peer, %error, "cannot read the peer's store proof");

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use zograph::maintenance::{CollectRequest, VerifyRequest};
 use zograph::{Database, ErrorCode, Result};
+use zograph_cluster::MEMBER_LIST_KEY;
 
 use crate::workload::Session;
 
@@ -25,11 +26,12 @@ pub async fn check_storage(session: &Session) {
 }
 
 /// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
-/// apart from those that it has written itself.
+/// apart from the member list and those that it has written itself.
 pub async fn check_collection(session: &Session) {
     let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
     sleep(EXPIRY_DELAY).await;
-    let old_keys = cluster.store.list_keys();
+    let mut old_keys = cluster.store.list_keys();
+    old_keys.remove(MEMBER_LIST_KEY);
     let reachable_keys =
         match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
             Ok(Ok(keys)) => keys,

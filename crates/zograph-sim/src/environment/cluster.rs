@@ -9,7 +9,7 @@ use zograph::{Database, PayloadEvaluator};
 use zograph_commit::format::Role;
 use zograph_commit::{Counter, Node, NodeOptions, Transport};
 use zograph_emulator::Profile;
-use zograph_table::{TableOptions, TableStore};
+use zograph_table::{SharedCacheStatistics, TableOptions, TableStore};
 
 use super::network::Endpoint;
 use super::{Network, ProcessId, SimulatedStore, Simulator};
@@ -156,6 +156,12 @@ impl Cluster {
             .sum()
     }
 
+    /// Returns the counters of the shared cache of all processes, including crashed ones.
+    pub fn list_shared_cache_statistics(&self) -> Vec<SharedCacheStatistics> {
+        let servers = self.all_servers.lock();
+        servers.iter().map(|it| it.database.node().tables().get_shared_cache_statistics()).collect()
+    }
+
     fn start_process(&self, index: Option<usize>) -> Server {
         let ClusterOptions { server_count, store_only_count, node, table, .. } =
             self.options.clone();
@@ -175,6 +181,8 @@ impl Cluster {
         let node = Node::with_tables(tables, Arc::new(PayloadEvaluator), options);
         if let Some(index) = index {
             self.network.add_listener(index, process, node.clone());
+            let member = node.clone();
+            drop(self.simulator.spawn(process, async move { member.join_cluster(None).await }));
         }
         let database = Database::from_node(node);
         let server = Server { process, database, simulator: self.simulator.clone() };

@@ -34,6 +34,8 @@ fn every_promise_holds_and_every_rare_path_runs() {
     ];
     let counters = Counter::ALL.iter().filter(|counter| !scripted.contains(counter));
     let counters = counters.map(|counter| format!("counter/{}", counter.get_name()));
+    let cache_events = ["hit", "miss", "fallback", "received_chunk"];
+    let counters = counters.chain(cache_events.map(|name| format!("shared_cache/{name}")));
     let outcomes = [
         "commit/Replayed",
         "commit/Conflict",

@@ -26,6 +26,14 @@ pub(crate) struct BlockHandle {
     pub(super) page_lengths: [u32; COLUMN_COUNT],
 }
 
+impl BlockHandle {
+    /// Consumes the page of `column` from the start of `input`, and decompresses it.
+    fn read_page(&self, input: &mut &[u8], column: usize) -> Option<Vec<u8>> {
+        input.split_off(..usize::from(self.header_lengths[column]))?;
+        decompress(input.split_off(..self.page_lengths[column] as usize)?)
+    }
+}
+
 /// The decoded rows of a block.
 #[derive(Clone, Default)]
 pub(crate) struct Block {
@@ -103,18 +111,35 @@ impl Block {
     /// Verifies and decodes the block of `handle`, which must be inside `slice`.
     pub(crate) fn decode(slice: &FileSlice, handle: &BlockHandle) -> Result<Self> {
         slice.decode_extent(&handle.extent, |mut input| {
-            let mut read_page = |column: usize| {
-                input.split_off(..usize::from(handle.header_lengths[column]))?;
-                decompress(input.split_off(..handle.page_lengths[column] as usize)?)
-            };
+            let mut read_page = |column| handle.read_page(&mut input, column);
             let pages = [read_page(0)?, read_page(1)?, read_page(2)?];
             Self::decode_pages(&pages, handle.row_count as usize)
         })
     }
 
+    /// Like [`decode`](Self::decode), but stops after the keys unless `is_needed` accepts them.
+    pub(crate) fn decode_if(
+        slice: &FileSlice,
+        handle: &BlockHandle,
+        is_needed: impl FnOnce(&KeyList) -> bool,
+    ) -> Result<Option<Self>> {
+        slice.decode_extent(&handle.extent, |mut input| {
+            let mut read_page = |column| handle.read_page(&mut input, column);
+            let keys = KeyList::decode(&read_page(0)?, handle.row_count as usize)?;
+            match is_needed(&keys) {
+                true => Self::decode_cells(keys, &read_page(1)?, &read_page(2)?).map(Some),
+                false => Some(None),
+            }
+        })
+    }
+
     fn decode_pages(pages: &[Vec<u8>; COLUMN_COUNT], row_count: usize) -> Option<Self> {
         let [key_page, version_page, value_page] = pages;
-        let keys = KeyList::decode(key_page, row_count)?;
+        Self::decode_cells(KeyList::decode(key_page, row_count)?, version_page, value_page)
+    }
+
+    fn decode_cells(keys: KeyList, version_page: &[u8], value_page: &[u8]) -> Option<Self> {
+        let row_count = keys.len();
         let mut versions = decode_integers(&mut &version_page[..], row_count)?;
         let first_version = *versions.first()?;
         if versions.iter().all(|&version| version == first_version) {

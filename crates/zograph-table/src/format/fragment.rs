@@ -17,6 +17,7 @@ use super::{
 use crate::cache::CacheFill;
 use crate::entry::RowRef;
 use crate::run::ManifestEntry;
+use crate::shared_cache::Chunk;
 use crate::{FileId, Result, TableOptions};
 
 /// Keeps every page and every in-memory offset far below 2 GiB.
@@ -120,6 +121,7 @@ pub(crate) struct FinishedFile {
     pub file: FileId,
     pub bytes: Bytes,
     pub fragments: Vec<ManifestEntry>,
+    pub chunks: Vec<Chunk>,
     pub cache_fill: CacheFill,
 }
 
@@ -129,6 +131,7 @@ pub(crate) struct FragmentFileBuilder {
     options: TableOptions,
     parquet: ParquetFile,
     fragments: Vec<ManifestEntry>,
+    chunks: Vec<Chunk>,
     cache_fill: CacheFill,
     // The remaining fields describe the open fragment.
     index: FragmentIndex,
@@ -147,6 +150,7 @@ impl FragmentFileBuilder {
             options,
             parquet: ParquetFile::new().map_err(create_write_error)?,
             fragments: Vec::new(),
+            chunks: Vec::new(),
             cache_fill: CacheFill::new(file, cache_fill_bytes),
             index: FragmentIndex::default(),
             filters: Vec::new(),
@@ -247,7 +251,7 @@ impl FragmentFileBuilder {
             }
         }
         let index_extent = self.write_extent(&index.encode()?)?;
-        self.fragments.push(ManifestEntry {
+        let entry = ManifestEntry {
             first_key: index.first_key.clone(),
             last_key: take(&mut self.last_key).into(),
             version: None,
@@ -259,7 +263,9 @@ impl FragmentFileBuilder {
                 row_count: take(&mut self.row_count),
                 max_version: index.blocks.iter().map(|block| block.max_version).max().unwrap_or(0),
             },
-        });
+        };
+        self.chunks.extend(entry.fragment.list_chunks(&index, self.options.chunk_bytes));
+        self.fragments.push(entry);
         // The clone drops the spare capacity, which the cache would not account for.
         self.cache_fill.add(&index_extent, index.clone());
         Ok(())
@@ -271,10 +277,10 @@ impl FragmentFileBuilder {
 
     pub(crate) fn finish(mut self) -> Result<FinishedFile> {
         self.finish_fragment()?;
-        let Self { file, mut fragments, cache_fill, .. } = self;
+        let Self { file, mut fragments, chunks, cache_fill, .. } = self;
         let bytes = Bytes::from(self.parquet.finish().map_err(create_write_error)?);
         let file_extent = Extent::new(0, &bytes);
         fragments.iter_mut().for_each(|entry| entry.fragment.file_extent = file_extent);
-        Ok(FinishedFile { file, bytes, fragments, cache_fill })
+        Ok(FinishedFile { file, bytes, fragments, chunks, cache_fill })
     }
 }

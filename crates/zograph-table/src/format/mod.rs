@@ -75,6 +75,18 @@ impl FileSlice {
         })
     }
 
+    /// Whether all `extents` are inside the slice and match their checksums.
+    pub(crate) fn has_extents(&self, extents: &[Extent]) -> bool {
+        extents.iter().all(|extent| self.verify_extent(extent).is_ok())
+    }
+
+    /// Returns `range` of the file, if it is inside the slice.
+    pub(crate) fn narrow_to(&self, range: Range<u64>) -> Option<Self> {
+        let [start, end] = [range.start, range.end].map(|it| it.checked_sub(self.offset));
+        let bytes = self.bytes.slice_ref(self.bytes.get(start? as usize..end? as usize)?);
+        Some(Self { file: self.file, offset: range.start, bytes })
+    }
+
     /// Verifies `extent` and applies `decode`, which returns `None` for malformed content.
     pub(crate) fn decode_extent<T>(
         &self,

@@ -10,9 +10,10 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 
 use crate::cache::Load;
-use crate::format::{Block, BlockHandle, FileSlice, FragmentIndex};
+use crate::format::{Block, BlockHandle, FileSlice, Fragment, FragmentIndex};
 use crate::run::Manifest;
-use crate::{FileId, KeyRange, MemoryClass, Reservation, Result, Run, TableStore};
+use crate::shared_cache::{Chunk, SharedCache};
+use crate::{KeyRange, MemoryClass, Reservation, Result, Run, TableStore};
 
 /// Larger read-ahead is split into concurrent requests.
 const MAX_REQUEST_BYTES: u64 = 2 << 20;
@@ -90,7 +91,7 @@ struct QueuedBlock {
 
 /// The fragment whose blocks are being queued.
 struct OpenFragment {
-    file: FileId,
+    location: Fragment,
     index: Arc<FragmentIndex>,
     remaining_blocks: Range<usize>,
     start_key: Option<Bytes>,
@@ -216,7 +217,7 @@ impl BlockReader {
                     + usize::from(*end > index.first_key)
             });
             self.fragment = Some(OpenFragment {
-                file: entry.fragment.file,
+                location: entry.fragment,
                 remaining_blocks: start_block..end_block.min(index.blocks.len()),
                 index,
                 start_key: Some(start_key),
@@ -231,7 +232,7 @@ impl BlockReader {
     /// it, up to about `target_bytes`, and reads them with one request. Returns false if the queue
     /// has blocks, and no memory for more.
     fn queue_blocks(&mut self, target_bytes: u64) -> bool {
-        let Self { tables, policy, reservation, .. } = self;
+        let Self { tables, range, policy, reservation, .. } = self;
         let Some(fragment) = &mut self.fragment else { return true };
         let blocks = &fragment.index.blocks[fragment.remaining_blocks.clone()];
         let can_skip =
@@ -240,22 +241,32 @@ impl BlockReader {
             fragment.remaining_blocks.start += 1;
             return true;
         }
-        let is_cached = |it: &BlockHandle| tables.0.cache.contains(fragment.file, &it.extent);
+        let file = fragment.location.file;
+        let is_cached = |it: &BlockHandle| tables.0.cache.contains(file, &it.extent);
         // Each page of a continued scan queues the same blocks again, which must not make them hot.
         let is_repeated = policy.preceding_bytes > 0 && !self.queue.is_empty();
         let cached_block = match policy.bypass_cache || is_repeated {
-            true => tables.0.cache.peek(fragment.file, &blocks[0].extent),
-            false => tables.0.cache.get(fragment.file, &blocks[0].extent),
+            true => tables.0.cache.peek(file, &blocks[0].extent),
+            false => tables.0.cache.get(file, &blocks[0].extent),
         };
         let mut requested_blocks = Vec::new();
         if cached_block.is_none() {
+            let (shared, chunk_bytes) = (tables.find_shared_cache(), tables.0.options.chunk_bytes);
+            // The store serves long sequential reads well, and they would evict other chunks.
+            let shared = shared.filter(|_| !policy.bypass_cache);
+            let chunk =
+                fragment.location.find_block_chunk(&fragment.index, &blocks[0], chunk_bytes);
+            let end_offset = if shared.is_some() { chunk.get_range().end } else { u64::MAX };
+            let is_requested = |it: &&BlockHandle| {
+                it.extent.offset < end_offset && !can_skip(it) && !is_cached(it)
+            };
             let mut block_count = 1;
             let target_rows =
                 if self.consumed_block_count == 0 { policy.first_row_count } else { 0 };
             let max_bytes = policy.read_ahead_bytes.min(MAX_REQUEST_BYTES);
             // The range may start at the last row of the first block.
             let (mut row_count, mut byte_count) = (1, policy.get_queued_bytes(&blocks[0]));
-            for handle in blocks[1..].iter().take_while(|it| !can_skip(it) && !is_cached(it)) {
+            for handle in blocks[1..].iter().take_while(is_requested) {
                 byte_count += policy.get_queued_bytes(handle);
                 if byte_count > max_bytes || (row_count >= target_rows && byte_count > target_bytes)
                 {
@@ -282,8 +293,13 @@ impl BlockReader {
                     block_count = fitting.count().max(1);
                 }
             }
-            requested_blocks =
-                request_blocks(tables, fragment.file, &blocks[..block_count], policy.bypass_cache);
+            let is_short = blocks.len() == 1 && fragment.start_key.is_some() && range.end.is_some();
+            let load_excerpt =
+                |shared: SharedCache| shared.load_excerpt(chunk, &blocks[0], range.copy_bounds());
+            requested_blocks = match shared.filter(|_| is_short).and_then(load_excerpt) {
+                Some(load) => vec![BlockSource::Cache(load)],
+                None => request_blocks(tables, chunk, &blocks[..block_count], policy.bypass_cache),
+            };
         } else if !policy.bypass_cache && !is_repeated {
             tables.0.cache.count_hit();
         }
@@ -310,27 +326,28 @@ impl BlockReader {
     }
 }
 
-/// Starts reading the adjacent, non-empty `blocks` with at most one request.
+/// Starts reading the adjacent, non-empty `blocks`, of which the first is in `chunk`,
+/// with at most one request.
 fn request_blocks(
     tables: &TableStore,
-    file: FileId,
+    chunk: Chunk,
     blocks: &[BlockHandle],
     bypass_cache: bool,
 ) -> Vec<BlockSource> {
     if !bypass_cache {
         let mut promises = Vec::new();
         let sources = blocks.iter().map(|handle| {
-            let (load, promise) = tables.claim_block(file, handle);
+            let (load, promise) = tables.claim_block(chunk.file, handle);
             promises.extend(promise.map(|promise| (*handle, promise)));
             BlockSource::Cache(load)
         });
         let sources = sources.collect();
-        tables.fetch_blocks(file, promises);
+        tables.fetch_blocks(chunk, promises);
         return sources;
     }
     let range = blocks[0].extent.offset..blocks[blocks.len() - 1].extent.get_range().end;
-    let reader = tables.clone();
-    let task = tables.runtime().spawn(async move { reader.read_slice(file, range).await });
+    let (reader, part) = (tables.clone(), Chunk::new(chunk.file, range));
+    let task = tables.runtime().spawn(async move { reader.read_from_store(part).await });
     let request = task.boxed().shared();
     blocks.iter().map(|_| BlockSource::Request(request.clone())).collect()
 }

@@ -11,4 +11,5 @@ mod model;
 mod requests;
 mod responses;
 mod runs;
+mod shared_cache;
 mod tombstones;

@@ -1,0 +1,201 @@
+//! Lookups of keys and short ranges at the owner, which spare the caller the decoding of a block.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use zograph_cluster::Service;
+
+use super::owner::ChunkTarget;
+use super::{Chunk, SharedCache};
+use crate::cache::{ItemKey, Load, Promise};
+use crate::format::{Block, BlockHandle, Extent, FileSlice, KeyList};
+use crate::memory::MIN_COUNTED_BLOCK_BYTES;
+use crate::{Entry, FileId, KeyRange, Result};
+
+/// A block or a filter costs about as much to transfer and decode as this many lookups do. So it is
+/// loaded once it has had that many recent misses.
+const LOCAL_ADMISSION_MISS_COUNT: u32 = 16;
+/// If the rows of a response would have more bytes, the owner sends the stored block instead.
+const MAX_EXCERPT_BYTES: usize = 16 << 10;
+
+/// Asks for the rows of one block in each of several ranges.
+pub(super) struct LookupKeys;
+
+impl Service for LookupKeys {
+    const ID: u8 = 3;
+    type Request = (ChunkTarget, BlockHandle, Vec<Arc<KeyRange>>);
+    type Response = Option<LookupResponse>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum LookupResponse {
+    /// One list for each range.
+    Excerpts(Vec<Vec<Entry>>),
+    StoredBlock(Bytes),
+}
+
+enum LookupResult {
+    Excerpts(Vec<Vec<Entry>>),
+    Block(Block),
+}
+
+type Lookups = (Vec<Arc<KeyRange>>, Vec<Promise>);
+
+/// By block, the lookups whose task has not started yet.
+#[derive(Default)]
+pub(super) struct QueuedLookups(Mutex<HashMap<(FileId, u64), Lookups, FixedState>>);
+
+impl SharedCache {
+    /// Records a miss of the block or filter at `extent`, and returns whether to load it.
+    pub(crate) fn admit_extent(&self, file: FileId, extent: &Extent) -> bool {
+        let hash = Chunk::new(file, extent.get_range()).compute_hash();
+        self.state.extent_misses.record_miss(hash) >= LOCAL_ADMISSION_MISS_COUNT
+    }
+
+    /// Loads a block with at least those rows of the uncached block of `handle` that are in `range`.
+    /// Returns `None` if the caller should load the whole block.
+    pub(crate) fn load_excerpt(
+        &self,
+        chunk: Chunk,
+        handle: &BlockHandle,
+        range: KeyRange,
+    ) -> Option<Load<Block>> {
+        let (cache, range) = (&self.tables.0.cache, Arc::new(range));
+        let key = ItemKey::Excerpt(chunk.file, handle.extent.offset, range.clone());
+        if let Some(load) = cache.find_load(&key) {
+            cache.count_hit();
+            return Some(load);
+        }
+        if handle.memory_bytes as usize >= MIN_COUNTED_BLOCK_BYTES
+            || self.admit_extent(chunk.file, &handle.extent)
+        {
+            return None;
+        }
+        let (load, promise) = cache.claim_item(key);
+        if let Some(promise) = promise {
+            cache.count_miss();
+            self.queue_lookup(chunk, *handle, range, promise);
+        }
+        Some(load)
+    }
+
+    /// The lookups in one block that are queued before their task starts share one call.
+    fn queue_lookup(
+        &self,
+        chunk: Chunk,
+        handle: BlockHandle,
+        range: Arc<KeyRange>,
+        promise: Promise,
+    ) {
+        let mut queued = self.state.queued_lookups.0.lock();
+        let (ranges, promises) = queued.entry((chunk.file, handle.extent.offset)).or_default();
+        ranges.push(range);
+        promises.push(promise);
+        if promises.len() == 1 {
+            drop(queued);
+            self.tables.runtime().spawn(self.clone().complete_lookups(chunk, handle)).detach();
+        }
+    }
+
+    async fn complete_lookups(self, chunk: Chunk, handle: BlockHandle) {
+        let (file, offset) = (chunk.file, handle.extent.offset);
+        let queued = self.state.queued_lookups.0.lock().remove(&(file, offset));
+        let (ranges, promises) = queued.unwrap_or_default();
+        match self.look_up_ranges(chunk, &handle, &ranges).await {
+            Ok(LookupResult::Excerpts(excerpts)) => {
+                for (promise, entries) in promises.into_iter().zip(excerpts) {
+                    let mut excerpt = Block::default();
+                    entries.iter().for_each(|entry| excerpt.push(entry.as_row(), 0));
+                    // The clone drops the spare capacity, which the cache would not account for.
+                    promise.complete(Ok(if entries.len() > 1 { excerpt.clone() } else { excerpt }));
+                }
+            }
+            Ok(LookupResult::Block(block)) => {
+                let block = Arc::new(block);
+                self.tables.0.cache.insert(ItemKey::Extent(file, offset), block.clone());
+                promises.into_iter().for_each(|it| it.complete_uncached(block.clone()));
+            }
+            Err(error) => {
+                promises.into_iter().for_each(|it| it.complete::<Block>(Err(error.clone())));
+            }
+        }
+    }
+
+    async fn look_up_ranges(
+        &self,
+        chunk: Chunk,
+        handle: &BlockHandle,
+        ranges: &[Arc<KeyRange>],
+    ) -> Result<LookupResult> {
+        let (file, extent) = (chunk.file, handle.extent);
+        let decode = |slice: FileSlice| Block::decode(&slice, handle).map(LookupResult::Block);
+        let ask_member = |peer, target| async move {
+            let request = (target, *handle, ranges.to_vec());
+            match self.call_member::<LookupKeys>(peer, 0, &request).await?? {
+                LookupResponse::Excerpts(excerpts) => {
+                    (excerpts.len() == ranges.len()).then_some(LookupResult::Excerpts(excerpts))
+                }
+                LookupResponse::StoredBlock(bytes) => {
+                    decode(FileSlice { file, offset: extent.offset, bytes }).ok()
+                }
+            }
+        };
+        let read_store = || async move {
+            decode(self.tables.read_from_store(Chunk::new(file, extent.get_range())).await?)
+        };
+        self.read_from_owner(chunk, ask_member, read_store).await
+    }
+
+    /// The decoded block is not cached: it takes over three times the space, and callers keep the
+    /// blocks that they use often.
+    pub(super) async fn answer_lookup_keys(
+        self,
+        (target, handle, ranges): (ChunkTarget, BlockHandle, Vec<Arc<KeyRange>>),
+    ) -> Option<LookupResponse> {
+        let slice = self.read_as_owner(target, handle.extent.get_range(), &[handle.extent]).await?;
+        let has_rows = |keys: &KeyList| ranges.iter().any(|it| !find_rows(keys, it).is_empty());
+        let Some(block) = Block::decode_if(&slice, &handle, has_rows).ok()? else {
+            return Some(LookupResponse::Excerpts(vec![Vec::new(); ranges.len()]));
+        };
+        Some(match copy_excerpts(&block, &ranges) {
+            Some(excerpts) => LookupResponse::Excerpts(excerpts),
+            None => LookupResponse::StoredBlock(slice.bytes),
+        })
+    }
+}
+
+/// Returns the indexes of the `keys` in `range`.
+fn find_rows(keys: &KeyList, range: &KeyRange) -> Range<usize> {
+    let start = keys.count_keys_below(&range.start);
+    start..range.end.as_ref().map_or(keys.len(), |end| keys.find_range_end(start, end))
+}
+
+/// Returns the rows of `block` in each of `ranges`, unless they exceed `MAX_EXCERPT_BYTES`.
+fn copy_excerpts(block: &Block, ranges: &[Arc<KeyRange>]) -> Option<Vec<Vec<Entry>>> {
+    let (mut remaining_bytes, mut key) = (MAX_EXCERPT_BYTES, Vec::new());
+    let copy_excerpt = |range: &Arc<KeyRange>| {
+        let keys = &block.keys;
+        let Range { start, end } = find_rows(keys, range);
+        let copy_entry = |index: usize| {
+            match index == start {
+                true => keys.read_key(index, &mut key),
+                false => keys.advance_key(index, &mut key),
+            }
+            let value = block.get_value(index);
+            let byte_count = key.len() + value.map_or(0, <[u8]>::len);
+            remaining_bytes = remaining_bytes.checked_sub(byte_count)?;
+            Some(Entry {
+                key: Bytes::copy_from_slice(&key),
+                value: value.map(Bytes::copy_from_slice),
+                version: block.get_version(index),
+            })
+        };
+        (start..end).map(copy_entry).collect()
+    };
+    ranges.iter().map(copy_excerpt).collect()
+}

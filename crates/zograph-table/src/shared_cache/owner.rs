@@ -1,0 +1,149 @@
+//! Answers the reads of other members from stored bytes, which it loads once.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+use zograph_cluster::Service;
+
+use super::{Chunk, SharedCache};
+use crate::cache::{Cacheable, ItemKey, Load};
+use crate::format::{Extent, FileSlice};
+use crate::{MemoryClass, Reservation, Result};
+
+/// A full cache admits a whole chunk after this many recent misses of it. Until then it keeps only
+/// the extents read, so data that far exceeds the group's caches costs no larger gets.
+const CHUNK_ADMISSION_MISS_COUNT: u32 = 4;
+/// A chunk is loaded only if the cache can hold this many of its size.
+const MIN_CACHED_CHUNK_COUNT: u64 = 4;
+
+/// The chunk that a request concerns.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ChunkTarget {
+    pub chunk: Chunk,
+    /// False for a hedge, which must not create a second copy of the chunk.
+    pub is_owner: bool,
+}
+
+/// Asks for a byte range of a chunk, in which the given extents must be intact.
+pub(super) struct ReadExtent;
+
+impl Service for ReadExtent {
+    const ID: u8 = 2;
+    type Request = (ChunkTarget, Range<u64>, Vec<Extent>);
+    type Response = Option<Bytes>;
+}
+
+/// Unverified bytes of a file.
+pub(super) struct StoredBytes {
+    pub bytes: Bytes,
+    /// False if they are only a part of their chunk.
+    pub is_whole_chunk: bool,
+}
+
+impl Cacheable for StoredBytes {
+    fn get_memory_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+impl SharedCache {
+    pub(super) async fn answer_read_extent(
+        self,
+        (target, range, extents): (ChunkTarget, Range<u64>, Vec<Extent>),
+    ) -> Option<Bytes> {
+        // It fails while too many earlier responses are unsent.
+        let _reservation = self.reserve_memory(range.end.checked_sub(range.start)?)?;
+        Some(self.read_as_owner(target, range, &extents).await?.bytes)
+    }
+
+    /// Returns `range` of the file with its `extents` verified, or `None` on any failure.
+    pub(super) async fn read_as_owner(
+        &self,
+        target: ChunkTarget,
+        range: Range<u64>,
+        extents: &[Extent],
+    ) -> Option<FileSlice> {
+        let (cache, file) = (&self.tables.0.cache, target.chunk.file);
+        let part = Chunk::new(file, range);
+        let find_load = |it: Chunk| Some((it, cache.find_load(&ItemKey::Stored(it))?));
+        let (loaded, load) = match find_load(target.chunk).or_else(|| find_load(part)) {
+            Some(found) => {
+                self.state.counters.hits.fetch_add(1, Relaxed);
+                found
+            }
+            None => {
+                self.state.counters.misses.fetch_add(1, Relaxed);
+                self.start_load(target, part, extents.to_vec())?
+            }
+        };
+        let (offset, bytes) = (loaded.get_range().start, load.await.ok()?.bytes.clone());
+        let slice = FileSlice { file, offset, bytes };
+        if !slice.has_extents(extents) {
+            cache.remove(&ItemKey::Stored(loaded));
+            return None;
+        }
+        slice.narrow_to(part.get_range())
+    }
+
+    /// Starts to load the chunk of `target` or only its `part`, and returns which.
+    fn start_load(
+        &self,
+        target: ChunkTarget,
+        part: Chunk,
+        extents: Vec<Extent>,
+    ) -> Option<(Chunk, Load<StoredBytes>)> {
+        let permit = self.admit_chunk(target).filter(|_| part != target.chunk);
+        let loaded = if permit.is_some() { target.chunk } else { part };
+        let reservation = self.reserve_memory(loaded.get_length())?;
+        let (load, promise) = self.tables.0.cache.claim_item(ItemKey::Stored(loaded));
+        if let Some(promise) = promise {
+            let cache = self.clone();
+            let task = async move {
+                let is_whole_chunk = loaded == target.chunk;
+                let result = cache.fetch_bytes(loaded, is_whole_chunk && target.is_owner, extents);
+                promise.complete(result.await.map(|bytes| StoredBytes { bytes, is_whole_chunk }));
+                drop((permit, reservation));
+            };
+            self.tables.runtime().spawn(task).detach();
+        }
+        Some((loaded, load))
+    }
+
+    /// Reads `loaded`, which has `extents`, from the cheapest source.
+    async fn fetch_bytes(
+        &self,
+        loaded: Chunk,
+        is_owned_chunk: bool,
+        extents: Vec<Extent>,
+    ) -> Result<Bytes> {
+        if is_owned_chunk && let Some(bytes) = self.read_from_previous_owner(loaded).await {
+            return Ok(bytes);
+        }
+        let read_store = self.tables.read_from_store(loaded);
+        let slice = match loaded == Chunk::from_extents(loaded.file, &extents) {
+            true => {
+                self.tables.read_through_disk(loaded.file, &extents, read_store.boxed()).await?
+            }
+            false => read_store.await?,
+        };
+        Ok(slice.bytes)
+    }
+
+    fn admit_chunk(&self, target: ChunkTarget) -> Option<OwnedSemaphorePermit> {
+        let (cache, length) = (&self.tables.0.cache, target.chunk.get_length());
+        if !target.is_owner || length > cache.get_extent_capacity() / MIN_CACHED_CHUNK_COUNT {
+            return None;
+        }
+        let count_misses = || self.state.chunk_misses.record_miss(target.chunk.compute_hash());
+        let is_worthwhile = cache.has_free_space() || count_misses() >= CHUNK_ADMISSION_MISS_COUNT;
+        is_worthwhile.then(|| self.state.chunk_loads.clone().try_acquire_owned().ok())?
+    }
+
+    pub(super) fn reserve_memory(&self, byte_count: u64) -> Option<Reservation> {
+        self.tables.memory().try_reserve(MemoryClass::PeerTransfer, byte_count as usize).ok()
+    }
+}

@@ -24,7 +24,7 @@
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `members`, `listing` | The public handles |
-//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `tokens` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.

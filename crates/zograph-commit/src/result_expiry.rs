@@ -10,25 +10,8 @@ use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner};
 use crate::format::{
     LOG_TREE, LogEntry, SETTING_TREE, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
 };
-use crate::operations::{MaintenanceOperation, Request};
-use crate::{Branch, Claim, ErrorCode, Evaluator, Job, JobRequest, Result, Rewrite, Snapshot};
-
-/// Holds the position up to which the expired results have been erased.
-pub(crate) const ERASED_POSITION_KEY: Bytes = Bytes::from_static(b"erased-results");
-
-impl WriteRecord {
-    /// Removes the part of the result that has expired in `snapshot`. Returns whether there was one.
-    pub(crate) fn expire_result(&mut self, snapshot: &Snapshot, evaluator: &dyn Evaluator) -> bool {
-        if let Self::Committed { version, result, .. } = self
-            && *version < snapshot.get_control().bounds.min_version
-            && let Some(remainder) = evaluator.expire_result(result)
-        {
-            *result = remainder;
-            return true;
-        }
-        false
-    }
-}
+use crate::operations::{ERASED_POSITION_KEY, MaintenanceOperation, Request};
+use crate::{Branch, Claim, ErrorCode, Job, JobRequest, Result, Rewrite, Snapshot};
 
 fn scan_run(snapshot: &Snapshot, run: &Run, changed_after: Option<u64>) -> Scanner {
     let options = ScanOptions { changed_after, bypass_cache: true, ..ScanOptions::default() };

@@ -12,11 +12,12 @@ use crate::format::{
     Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
     Segment, encode_row,
 };
-use crate::result_expiry::ERASED_POSITION_KEY;
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 
 pub(crate) const DELETION_FENCE_KEY: Bytes = Bytes::from_static(b"deletion-fence");
+/// Holds the position up to which the expired results have been erased.
+pub(crate) const ERASED_POSITION_KEY: Bytes = Bytes::from_static(b"erased-results");
 pub(crate) const HAS_TOKENS_KEY: Bytes = Bytes::from_static(b"has-tokens");
 
 #[derive(Debug, Serialize, Deserialize)]

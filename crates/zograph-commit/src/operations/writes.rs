@@ -13,7 +13,7 @@ use crate::format::{
     ChangeRecord, CommitInfo, Edit, MAX_TREE_COUNT, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
     encode_row, is_system_tree,
 };
-use crate::{Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write};
+use crate::{Error, ErrorCode, Evaluator, Receipt, Result, Snapshot, Transaction, Write};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
 pub(crate) async fn decide_request(
@@ -108,6 +108,20 @@ pub(crate) async fn find_replay(
             replay => replay,
         },
     )
+}
+
+impl WriteRecord {
+    /// Removes the part of the result that has expired in `snapshot`. Returns whether there was one.
+    pub(crate) fn expire_result(&mut self, snapshot: &Snapshot, evaluator: &dyn Evaluator) -> bool {
+        if let Self::Committed { version, result, .. } = self
+            && *version < snapshot.get_control().bounds.min_version
+            && let Some(remainder) = evaluator.expire_result(result)
+        {
+            *result = remainder;
+            return true;
+        }
+        false
+    }
 }
 
 fn replay_write(

@@ -173,6 +173,18 @@ async fn server_on_a_backup_does_not_write_to_it_to_record_the_tokens() {
     node.back_up(destination, Default::default()).await.unwrap();
 }
 
+/// A known issue: a server that polls without interruption does not read `main`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the server is still open")]
+async fn tokens_that_are_created_and_lost_between_two_polls_close_the_server() {
+    let (backend, service, polling_service) = open_two_services().await;
+    assert_eq!(read_anonymously(&polling_service).await, 200);
+    create_token(&service, "root").await;
+    backend.objects.delete(&[TOKENS_KEY.to_owned(), MARKER_KEY.to_owned()]).await.unwrap();
+    sleep(REVOCATION_DELAY).await;
+    assert_ne!(read_anonymously(&polling_service).await, 200, "the server is still open");
+}
+
 async fn list_verification_problems(service: &Service) -> String {
     let request = serde_json::from_value(json!({})).unwrap();
     service.get_database().verify(request).await.unwrap().problems.concat()

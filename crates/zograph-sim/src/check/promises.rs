@@ -69,6 +69,10 @@ impl Checker<'_> {
                 Ok(Response::Executed { version, replayed, rows }),
             ) => {
                 self.check_receipt(write_id, change, *version, *replayed)?;
+                let Some(rows) = rows else {
+                    let has_expired = self.has_retention_passed(self.branch, *version);
+                    return require(has_expired, "the rows of a retained version have expired");
+                };
                 let expected =
                     self.timelines.get_state(self.branch, *version).map(|state| &state.result);
                 require(expected == Some(rows), &format!("the result is not {expected:?}"))

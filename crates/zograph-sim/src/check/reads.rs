@@ -53,12 +53,17 @@ impl Checker<'_> {
         }
     }
 
-    /// Whether `version` was superseded a retention period ago, and no pin protected it throughout.
-    pub(super) fn can_expire(&self, branch: &str, version: u64) -> bool {
+    /// Whether `version` was superseded a retention period ago.
+    pub(super) fn has_retention_passed(&self, branch: &str, version: u64) -> bool {
         let superseded_ms = self.session.cluster.store.get_publication_time_ms(branch, version + 1);
         let expiry_ms = superseded_ms
             .zip(self.session.options.retention_s)
             .map(|(time_ms, retention_s)| time_ms + retention_s * 1000);
+        expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.end.time_ms)
+    }
+
+    /// Whether `version` was superseded a retention period ago, and no pin protected it throughout.
+    pub(super) fn can_expire(&self, branch: &str, version: u64) -> bool {
         let is_protection = |call: &Call| match (&call.request, &call.outcome) {
             (&Request::Pin { version: pinned, retention_s }, Some((end, Ok(_)))) => {
                 (call.branch, pinned) == (branch, version)
@@ -68,8 +73,7 @@ impl Checker<'_> {
             }
             _ => false,
         };
-        expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.end.time_ms)
-            && !self.calls.iter().any(is_protection)
+        self.has_retention_passed(branch, version) && !self.calls.iter().any(is_protection)
     }
 
     fn list_read_versions(&self, requested: Option<u64>) -> RangeInclusive<u64> {

@@ -113,7 +113,8 @@ impl Change {
                 let request = QueryRequest { branch, write_id, message, ..statement.to_request() };
                 let response = Box::pin(database.query(request)).await?;
                 let (version, replayed) = (response.version, response.replayed == Some(true));
-                return Ok(Response::Executed { version, replayed, rows: response.rows });
+                let rows = (!response.rows_expired).then_some(response.rows);
+                return Ok(Response::Executed { version, replayed, rows });
             }
             Self::Commit { guard, steps } => {
                 guard.inspect(|guard| guard.add_to_request(&mut request));

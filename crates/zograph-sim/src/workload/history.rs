@@ -41,7 +41,8 @@ pub enum Response {
     Executed {
         version: u64,
         replayed: bool,
-        rows: QueryRows,
+        /// `None` if they have expired.
+        rows: Option<QueryRows>,
     },
     Status(WriteStatus),
     Rows {

@@ -21,6 +21,12 @@ pub(crate) fn create_variables(endpoint: &str) -> Vec<(String, String)> {
     variables.map(|(name, value)| (name.to_owned(), value.to_owned())).to_vec()
 }
 
+/// A credential provider that missed its mock endpoint would contact the host's metadata service.
+fn assert_loopback_only() {
+    let routes = std::fs::read_to_string("/proc/self/net/route").unwrap();
+    assert!(routes.lines().count() <= 1, "run this test with scripts/with-loopback-only");
+}
+
 /// Answers each request with the next scripted response, and then closes the connection.
 struct MockServer {
     endpoint: String,
@@ -320,7 +326,9 @@ fn the_endpoint_of_one_bucket_is_refused_for_any_other_bucket() {
 }
 
 #[tokio::test]
-async fn the_metadata_service_needs_the_flag() {
+#[ignore = "needs scripts/with-loopback-only"]
+async fn credential_provider_of_the_instance_needs_the_flag() {
+    assert_loopback_only();
     let credentials = r#"{"AccessKeyId": "instance", "SecretAccessKey": "secret",
         "Token": "token", "Expiration": "2100-01-01T00:00:00Z"}"#;
     let mut responses =
@@ -463,7 +471,9 @@ fn a_profile_is_refused_unless_other_variables_take_precedence() {
 }
 
 #[tokio::test]
-async fn a_failed_refresh_fails_no_request() {
+#[ignore = "needs scripts/with-loopback-only"]
+async fn credential_provider_that_fails_a_refresh_fails_no_request() {
+    assert_loopback_only();
     // `object_store` refreshes credentials that expire within five minutes.
     let credentials = r#"{"AccessKeyId": "instance", "SecretAccessKey": "secret",
         "Token": "token", "Expiration": "2000-01-01T00:00:00Z"}"#;

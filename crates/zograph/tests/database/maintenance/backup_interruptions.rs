@@ -251,6 +251,31 @@ async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
     }
 }
 
+/// A known issue: the snapshot has the marker of the attempt, but not its later objects.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a successful backup is damaged")]
+async fn backup_fails_if_its_destination_is_rolled_back_within_one_attempt() {
+    for request_count in 1.. {
+        let (source, _writer, destination) = create_outdated_backup(1).await;
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        while destination.list_keys("backup-attempts/").is_empty() {
+            assert!(connection.pause_during(1, &mut backup).await);
+        }
+        let snapshot = destination.clone_store().await;
+        if !connection.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        delete_all_objects(&destination).await;
+        snapshot.copy_objects_to(&destination).await;
+        connection.resume();
+        if backup.await.is_ok() {
+            let problems = destination.start_process().verify_all().await.problems;
+            assert!(problems.is_empty(), "a successful backup is damaged: {problems:?}");
+        }
+    }
+}
+
 /// The snapshot has the ID and the state that the backup expects.
 #[tokio::test(start_paused = true)]
 async fn backup_fails_if_its_destination_is_replaced_by_its_own_snapshot() {

@@ -9,9 +9,11 @@ use zograph_store::boxed_future;
 
 use super::{
     DeleteBranchRequest, Payload,
+    ancestry::AncestryComparison,
     expiry::Expiry,
-    lineage::{AncestorScanner, AncestorUpdate, Ancestry, Incarnation},
+    lineage::{AncestorUpdate, Incarnation},
     state::State,
+    working_set::MAX_DIFF_BYTES,
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
@@ -125,62 +127,61 @@ impl Database {
         let state = self.open_state(branch, None).await?;
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
-        let (own, _) = state.lineage.to_ancestor(&state.revision);
-        let ancestry = state.read_ancestry().await?;
-        let mut merged = self.read_merged_commits(MAIN_BRANCH, &own, targets).await?;
+        let (own, _) = state.to_ancestor();
+        let mut holders = Vec::from_iter(self.open_merge_target(MAIN_BRANCH, targets).await?);
+        let comparison = AncestryComparison::read(&state, &holders);
+        let comparison = self.run_with_working_set(MAX_DIFF_BYTES, comparison).await?;
         let mut target_names = BTreeSet::new();
-        for range in merged.list_updates(&ancestry) {
+        for range in comparison.into_updates() {
             let Some(required) = self.find_last_change(&range).await? else { continue };
-            let name = &range.incarnation.branch;
-            if merged.contains(name, required) {
+            let (name, commit) = (&range.incarnation.branch, (&range.incarnation, required));
+            if is_merged(commit, &holders, &own).await? {
                 continue;
             }
             // An inherited commit is safe while its own branch exists, also if that expires.
             if name != branch {
-                let commits = self.read_merged_commits(name, &own, MergeTargets::Existing).await?;
-                if commits.contains(name, required) {
+                let origin = self.open_merge_target(name, MergeTargets::Existing).await?;
+                if is_merged(commit, origin.as_slice(), &own).await? {
                     target_names.insert(name.clone());
                     continue;
                 }
             }
-            let holder = self.find_merge_target((name, required), &own, targets).await?;
-            let (holder, commits) = holder.ok_or_else(|| create_unmerged_error(&state))?;
-            merged.extend(&commits);
-            target_names.insert(holder);
+            let holder = self.find_merge_target(commit, &own, targets).await?;
+            let holder = holder.ok_or_else(|| create_unmerged_error(&state))?;
+            target_names.insert(holder.revision.branch.clone());
+            holders.push(holder);
         }
         target_names.remove(MAIN_BRANCH);
         Ok((version, target_names))
     }
 
-    /// Returns one of `targets` that has `version` of `branch`, with its ancestors. The commit may
-    /// have reached it through forks, and through branches that are deleted.
+    /// Returns one of `targets` that has `commit`. The commit may have reached it through forks, and
+    /// through branches that are deleted.
     async fn find_merge_target(
         &self,
-        (branch, version): (&str, u64),
+        commit @ (incarnation, version): (&Incarnation, u64),
         deleted: &Incarnation,
         targets: MergeTargets,
-    ) -> Result<Option<(String, Ancestry)>> {
+    ) -> Result<Option<State>> {
         let mut visited_names = BTreeSet::from([MAIN_BRANCH.to_owned()]);
-        let mut candidates = self.list_pin_holders(branch, version).await?;
+        let mut candidates = self.list_pin_holders(&incarnation.branch, version).await?;
         while !candidates.is_empty() {
             candidates.retain(|name| visited_names.insert(name.clone()));
             let examine_branch = |name: String| async move {
-                let commits = match name == deleted.branch {
-                    true => Ancestry::default(),
-                    false => self.read_merged_commits(&name, deleted, targets).await?,
-                };
-                let holders = match commits.contains(branch, version) {
-                    true => Vec::new(),
-                    false => self.list_pin_holders(&name, 0).await?,
-                };
-                Result::<_>::Ok((name, commits, holders))
+                if name != deleted.branch
+                    && let target = self.open_merge_target(&name, targets).await?
+                    && is_merged(commit, target.as_slice(), deleted).await?
+                {
+                    return Ok((target, Vec::new()));
+                }
+                Result::<_>::Ok((None, self.list_pin_holders(&name, 0).await?))
             };
             let mut results = stream::iter(std::mem::take(&mut candidates))
                 .map(examine_branch)
                 .buffered(MAX_CONCURRENT_BRANCHES);
-            while let Some((name, commits, holders)) = results.try_next().await? {
-                if commits.contains(branch, version) {
-                    return Ok(Some((name, commits)));
+            while let Some((target, holders)) = results.try_next().await? {
+                if target.is_some() {
+                    return Ok(target);
                 }
                 candidates.extend(holders);
             }
@@ -188,38 +189,19 @@ impl Database {
         Ok(None)
     }
 
-    /// Returns the ancestors of `branch`, or none unless it is one of `targets`. Forking `deleted`
-    /// merges none of its commits.
-    async fn read_merged_commits(
+    /// Opens the latest state of `branch`, if that is one of `targets`.
+    async fn open_merge_target(
         &self,
         branch: &str,
-        deleted: &Incarnation,
         targets: MergeTargets,
-    ) -> Result<Ancestry> {
-        let mut merged = Ancestry::default();
+    ) -> Result<Option<State>> {
         let state = match self.open_state(branch, None).await {
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(merged),
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
             state => state?,
         };
-        if targets == MergeTargets::Permanent
-            && Expiry::find(&self.read_creation(&state).await?).is_some()
-        {
-            return Ok(merged);
-        }
-        let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
-        merged.insert(incarnation, ancestor);
-        let mut scanner = AncestorScanner::new(&state.snapshot);
-        while let Some((incarnation, ancestor, since_version)) = scanner.next().await? {
-            if incarnation != *deleted || since_version > state.lineage.created_version {
-                merged.insert(incarnation, ancestor);
-            }
-        }
-        if let Some((ancestor, version)) = deleted.find_empty_merge(&state.snapshot).await?
-            && version > state.lineage.created_version
-        {
-            merged.insert(deleted.clone(), ancestor);
-        }
-        Ok(merged)
+        let is_target = targets == MergeTargets::Existing
+            || Expiry::find(&self.read_creation(&state).await?).is_none();
+        Ok(is_target.then_some(state))
     }
 
     /// Returns the last version that `range` adds whose commit is neither a fork nor a merge. Those
@@ -264,6 +246,27 @@ impl Database {
         });
         Ok(holders.collect())
     }
+}
+
+/// Returns whether any of `targets` descends from `version` of `incarnation`. Forking `deleted` merges
+/// none of its commits.
+async fn is_merged(
+    (incarnation, version): (&Incarnation, u64),
+    targets: &[State],
+    deleted: &Incarnation,
+) -> Result<bool> {
+    for target in targets {
+        let mut rows = Vec::from_iter(incarnation.find_ancestor(&target.snapshot).await?);
+        if incarnation == deleted {
+            rows.extend(deleted.find_empty_merge(&target.snapshot).await?);
+            rows.retain(|(_, since_version)| *since_version > target.lineage.created_version);
+        }
+        let is_own = target.to_ancestor().0 == *incarnation && target.revision.version >= version;
+        if is_own || rows.iter().any(|(ancestor, _)| ancestor.version >= version) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn create_unmerged_error(state: &State) -> Error {

@@ -4,8 +4,6 @@
 //! linear, so the ancestors of a state are a version vector: for each incarnation, the latest
 //! version that is an ancestor.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::format::{CommitId, encode_row};
@@ -19,7 +17,7 @@ use super::source_commits::write_source_commit;
 use crate::Database;
 use crate::history::Revision;
 
-/// Holds the [`Lineage`], one row for each foreign incarnation of the [`Ancestry`], those of
+/// Holds the [`Lineage`], one row for each foreign incarnation of the version vector, those of
 /// [`MERGED_PREFIX`], and those of `source_commits`.
 pub(super) const LINEAGE_TREE: TreeId = TreeId(17);
 /// Holds, by table ID and key, the rows that an adopting merge reapplied over its origin.
@@ -77,7 +75,7 @@ impl Lineage {
         transaction.put(LINEAGE_TREE, Bytes::from_static(LINEAGE_KEY), encode_row(self));
     }
 
-    /// Returns `revision`, a state with this lineage, as an element of an [`Ancestry`].
+    /// Returns `revision`, a state with this lineage, as an element of a version vector.
     pub(super) fn to_ancestor(&self, revision: &Revision) -> (Incarnation, Ancestor) {
         let created_version = self.created_version;
         let incarnation = Incarnation { branch: revision.branch.clone(), created_version };
@@ -109,7 +107,13 @@ impl Incarnation {
         (version + 1).saturating_sub(self.created_version)
     }
 
-    fn encode_key(&self) -> Bytes {
+    /// Counts this incarnation's commits after `known`, up to `ancestor`.
+    pub(super) fn count_added_commits(&self, known: Option<Ancestor>, ancestor: Ancestor) -> u64 {
+        let known_count = known.map_or(0, |known| self.count_commits(known.version));
+        self.count_commits(ancestor.version).saturating_sub(known_count)
+    }
+
+    pub(super) fn encode_key(&self) -> Bytes {
         [ANCESTOR_PREFIX, &encode_row(self)].concat().into()
     }
 
@@ -127,10 +131,23 @@ impl Incarnation {
         &self,
         snapshot: &Snapshot,
     ) -> Result<Option<(Ancestor, u64)>> {
-        let cell = snapshot.get(LINEAGE_TREE, &self.encode_merged_key()).await?;
-        let row = cell.and_then(|cell| Some((cell.value?, cell.version)));
-        row.map(|(value, version)| Ok((decode_stored("ancestor", &value)?, version))).transpose()
+        find_ancestor_row(snapshot, &self.encode_merged_key()).await
     }
+
+    /// Returns this foreign element of the version vector of `snapshot`, with the version of the
+    /// fork or merge that gave it its value.
+    pub(super) async fn find_ancestor(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<Option<(Ancestor, u64)>> {
+        find_ancestor_row(snapshot, &self.encode_key()).await
+    }
+}
+
+async fn find_ancestor_row(snapshot: &Snapshot, key: &[u8]) -> Result<Option<(Ancestor, u64)>> {
+    let cell = snapshot.get(LINEAGE_TREE, key).await?;
+    let row = cell.and_then(|cell| Some((cell.value?, cell.version)));
+    row.map(|(value, version)| Ok((decode_stored("ancestor", &value)?, version))).transpose()
 }
 
 /// One version of an incarnation.
@@ -163,10 +180,8 @@ impl AncestorUpdate {
 
     /// Applies the update without checking `expected`.
     pub(super) fn write(&self, transaction: &mut Transaction, lineage: &mut Lineage) {
-        let count_commits = |ancestor: Ancestor| self.incarnation.count_commits(ancestor.version);
-        let added_count =
-            count_commits(self.ancestor).saturating_sub(self.expected.map_or(0, count_commits));
-        lineage.foreign_commit_count += added_count;
+        lineage.foreign_commit_count +=
+            self.incarnation.count_added_commits(self.expected, self.ancestor);
         transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
         if let Some(id) = self.commit_id {
             write_source_commit(transaction, &self.incarnation.branch, self.ancestor.version, id);
@@ -189,83 +204,36 @@ impl AncestorScanner {
         Self(snapshot.scan(LINEAGE_TREE, range, ScanOptions::default()))
     }
 
+    /// Returns a scanner for each layer, newest first, of the values written after `changed_after`.
+    /// An older layer can have an earlier value of the same element.
+    pub(super) fn for_each_layer(snapshot: &Snapshot, changed_after: Option<u64>) -> Vec<Self> {
+        let scan_layer = |layer| {
+            let range = KeyRange::with_prefix(ANCESTOR_PREFIX);
+            let options = ScanOptions { changed_after, ..ScanOptions::default() };
+            Self(snapshot.tables().scan(layer, range, snapshot.version(), options))
+        };
+        snapshot.get_layers(LINEAGE_TREE).chunks(1).map(scan_layer).collect()
+    }
+
+    /// Returns the next `limit` elements or fewer, or `None` at the end.
+    pub(super) async fn read_page(
+        &mut self,
+        limit: usize,
+    ) -> Result<Option<Vec<(Incarnation, Ancestor)>>> {
+        let mut elements = Vec::new();
+        while elements.len() < limit
+            && let Some((incarnation, ancestor, _)) = self.next().await?
+        {
+            elements.push((incarnation, ancestor));
+        }
+        Ok((!elements.is_empty()).then_some(elements))
+    }
+
     /// Returns the next element, with the version of the fork or merge that gave it this value.
     pub(super) async fn next(&mut self) -> Result<Option<(Incarnation, Ancestor, u64)>> {
         let Some(entry) = self.0.next().await? else { return Ok(None) };
         let incarnation = decode_stored("ancestor", &entry.key[ANCESTOR_PREFIX.len()..])?;
         let ancestor = decode_stored("ancestor", &entry.value.unwrap_or_default())?;
         Ok(Some((incarnation, ancestor, entry.version)))
-    }
-}
-
-/// A set of commits that includes all their ancestors.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ancestry(BTreeMap<Incarnation, Ancestor>);
-
-impl Ancestry {
-    /// Reads the ancestors of a state, given that state itself as `own`.
-    pub(super) async fn read(snapshot: &Snapshot, own: (Incarnation, Ancestor)) -> Result<Self> {
-        let (mut scanner, mut ancestors) = (AncestorScanner::new(snapshot), BTreeMap::from([own]));
-        while let Some((incarnation, ancestor, _)) = scanner.next().await? {
-            ancestors.entry(incarnation).or_insert(ancestor);
-        }
-        Ok(Self(ancestors))
-    }
-
-    /// Adds the commits of `incarnation` up to `ancestor`.
-    pub(super) fn insert(&mut self, incarnation: Incarnation, ancestor: Ancestor) {
-        let known = self.0.entry(incarnation).or_insert(ancestor);
-        *known = ancestor.max(*known);
-    }
-
-    /// Returns whether the set has `version` of the name `branch`.
-    pub(super) fn contains(&self, branch: &str, version: u64) -> bool {
-        let latest = Incarnation { branch: branch.to_owned(), created_version: version };
-        (self.0.range(..=latest).next_back())
-            .is_some_and(|(key, ancestor)| key.branch == branch && ancestor.version >= version)
-    }
-
-    /// Returns whether the set has any version of the name `branch`.
-    pub(super) fn has_branch(&self, branch: &str) -> bool {
-        self.0.keys().any(|incarnation| incarnation.branch == branch)
-    }
-
-    /// Returns the commits in both sets.
-    pub(super) fn intersect(&self, other: &Self) -> Self {
-        let find_common = |(incarnation, ancestor): (&Incarnation, &Ancestor)| {
-            Some((incarnation.clone(), *ancestor.min(other.0.get(incarnation)?)))
-        };
-        Self(self.0.iter().filter_map(find_common).collect())
-    }
-
-    /// Lists the updates that add the commits of `other` to this set.
-    pub(super) fn list_updates(&self, other: &Self) -> Vec<AncestorUpdate> {
-        let find_update = |(incarnation, &ancestor): (&Incarnation, &Ancestor)| {
-            let expected = self.0.get(incarnation).copied();
-            let incarnation = (Some(ancestor) > expected).then(|| incarnation.clone())?;
-            Some(AncestorUpdate { incarnation, expected, ancestor, commit_id: None })
-        };
-        other.0.iter().filter_map(find_update).collect()
-    }
-
-    /// Adds the commits of `other`.
-    pub(super) fn extend(&mut self, other: &Self) {
-        let updates = self.list_updates(other);
-        self.0.extend(updates.into_iter().map(|update| (update.incarnation, update.ancestor)));
-    }
-
-    /// Returns the commit with the most ancestors among those that `covered` lacks, and whether
-    /// its ancestors are this whole set. No other such commit descends from it.
-    pub(super) fn find_latest(&self, covered: &Self) -> Option<(Revision, bool)> {
-        let uncovered =
-            self.0.iter().filter(|(key, ancestor)| Some(*ancestor) > covered.0.get(key));
-        let (incarnation, latest) = uncovered.max_by_key(|(_, ancestor)| ancestor.commit_count)?;
-        let commit_count: u64 = self
-            .0
-            .iter()
-            .map(|(incarnation, ancestor)| incarnation.count_commits(ancestor.version))
-            .sum();
-        let revision = Revision { branch: incarnation.branch.clone(), version: latest.version };
-        Some((revision, latest.commit_count == commit_count))
     }
 }

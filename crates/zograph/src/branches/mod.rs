@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `lineage`, `source_commits`, `state` | Ancestry, merge bases and origins |
+//! | `lineage`, `ancestry`, `source_commits`, `state` | Ancestry, merge bases and origins |
 //! | `base_retention` | Which merge bases a collection keeps |
 //! | `adoption`, `lifecycle`, `deletion` | Forks, deletions and restores, which copy no row |
 //! | `expiry` | The owner and age of a branch, and the deletion of idle ones |
@@ -10,6 +10,7 @@
 //! | `merge` | Three-way merges and reverts |
 
 mod adoption;
+mod ancestry;
 mod api;
 mod base_retention;
 mod candidates;

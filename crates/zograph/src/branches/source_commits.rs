@@ -142,9 +142,18 @@ impl Database {
             }
             let list_pins = |snapshot: Snapshot| async move { snapshot.list_all_pins().await };
             let pins = branch.read_system_trees(list_pins).await?;
-            let ancestry = state.read_ancestry().await?;
-            let is_held = |holder: &PinHolder| matches!(holder, PinHolder::Branch { name, .. } if ancestry.has_branch(name));
-            if !pins.iter().any(|pin| pin.version == version && is_held(&pin.holder)) {
+            let mut is_held = false;
+            for pin in pins.iter().filter(|pin| pin.version == version) {
+                if let PinHolder::Branch { name, .. } = &pin.holder {
+                    is_held = is_held
+                        || *name == state.revision.branch
+                        || AncestorScanner::for_branch(&state.snapshot, name)
+                            .next()
+                            .await?
+                            .is_some();
+                }
+            }
+            if !is_held {
                 return Ok(Some(version));
             }
         }

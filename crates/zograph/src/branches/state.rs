@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
-use zograph_store::{Task, boxed_future};
+use zograph_store::Task;
 
-use super::lineage::{Ancestry, Lineage};
+use super::lineage::{Ancestor, Incarnation, Lineage};
 use crate::{Database, history::Revision, load::TreeView};
 
 /// A snapshot with its schema and lineage.
@@ -104,8 +104,9 @@ impl State {
         }
     }
 
-    pub(super) async fn read_ancestry(&self) -> Result<Ancestry> {
-        Ancestry::read(&self.snapshot, self.lineage.to_ancestor(&self.revision)).await
+    /// Returns this state as an element of a version vector.
+    pub(super) fn to_ancestor(&self) -> (Incarnation, Ancestor) {
+        self.lineage.to_ancestor(&self.revision)
     }
 }
 
@@ -136,29 +137,5 @@ impl Database {
             return Err(Error::new(ErrorCode::VersionExpired, message));
         }
         result
-    }
-
-    /// Lists the merge bases: the commits of `common` from which no other of them descends.
-    /// There are several only after a criss-cross merge.
-    #[boxed_future]
-    pub(super) async fn find_merge_bases(&self, common: &Ancestry) -> Result<Vec<State>> {
-        let (mut bases, mut covered) = (Vec::new(), Ancestry::default());
-        while let Some((revision, is_only_base)) = common.find_latest(&covered) {
-            let base = self.open_revision(&revision).await.map_err(|mut error| {
-                error.message = format!("cannot read the merge base {revision}: {}", error.message);
-                error
-            })?;
-            if is_only_base {
-                return Ok(vec![base]);
-            }
-            // A base covers itself, so it is found again only if its lineage is malformed.
-            if bases.iter().any(|earlier: &State| earlier.revision == revision) {
-                let message = format!("the stored lineage of {revision} is inconsistent");
-                return Err(Error::new(ErrorCode::Damaged, message));
-            }
-            covered.extend(&base.read_ancestry().await?);
-            bases.push(base);
-        }
-        Ok(bases)
     }
 }

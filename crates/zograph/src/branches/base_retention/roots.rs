@@ -9,7 +9,7 @@ use zograph_commit::{ErrorCode, Inventory, MAX_CONCURRENT_BRANCHES, Result};
 use super::chains::{Chain, RootOrder};
 use crate::{
     Database,
-    branches::lineage::{AncestorScanner, Ancestry, Incarnation, Lineage},
+    branches::lineage::{AncestorScanner, Incarnation, Lineage},
     history::Revision,
 };
 
@@ -28,8 +28,27 @@ pub(super) struct RootAncestries {
     /// The roots that are, for some branch, the latest ancestor in another existing branch. A diff
     /// between the two reads them, even if a later merge has replaced them as the base.
     pub(super) latest_known_roots: BTreeSet<usize>,
-    /// The ancestors of all roots.
-    pub(super) union: Ancestry,
+    /// The ancestors of all roots, in the names that have roots.
+    pub(super) union: VersionVector,
+}
+
+/// A set of commits, as the latest version of each incarnation.
+#[derive(Default)]
+pub(super) struct VersionVector(BTreeMap<Incarnation, u64>);
+
+impl VersionVector {
+    /// Adds the commits of `incarnation` up to `version`.
+    fn insert(&mut self, incarnation: Incarnation, version: u64) {
+        let latest_version = self.0.entry(incarnation).or_default();
+        *latest_version = version.max(*latest_version);
+    }
+
+    /// Returns whether the set has `version` of the name `branch`.
+    pub(super) fn contains(&self, branch: &str, version: u64) -> bool {
+        let latest = Incarnation { branch: branch.to_owned(), created_version: version };
+        (self.0.range(..=latest).next_back())
+            .is_some_and(|(key, &latest_version)| key.branch == branch && latest_version >= version)
+    }
 }
 
 /// The roots that one version descends from, which tell those of earlier versions too.
@@ -84,7 +103,9 @@ impl Database {
         let mut latest_known = BTreeSet::new();
         while let Some(branch) = branches.try_next().await? {
             branch.chains.into_iter().rev().for_each(|chain| ancestries.order.push_chain(chain));
-            ancestries.union.extend(&branch.union);
+            for (incarnation, version) in branch.union.0 {
+                ancestries.union.insert(incarnation, version);
+            }
             latest_known.extend(branch.latest_known);
             created_versions.extend(branch.retained.map(|it| (it.branch, it.created_version)));
         }
@@ -147,7 +168,7 @@ impl Database {
         if is_retained {
             result.retained = Some(own.clone());
         }
-        result.union.insert(own, ancestor);
+        result.union.insert(own, ancestor.version);
         let mut scanner = AncestorScanner::new(&snapshot);
         while let Some((incarnation, ancestor, since_version)) = scanner.next().await? {
             let Incarnation { branch, created_version } = &incarnation;
@@ -161,7 +182,9 @@ impl Database {
                 }
                 roots.ranges.push((range, since_version));
             }
-            result.union.insert(incarnation, ancestor);
+            if index.ranges.contains_key(branch.as_str()) {
+                result.union.insert(incarnation, ancestor.version);
+            }
         }
         Ok(Some(roots))
     }
@@ -176,5 +199,5 @@ struct BranchAncestries {
     retained: Option<Incarnation>,
     /// The roots that are the latest ancestor of that version in their incarnation.
     latest_known: Vec<usize>,
-    union: Ancestry,
+    union: VersionVector,
 }

@@ -15,7 +15,8 @@ pub(super) use self::pairs::{OldState, StatePair, TablePair};
 use self::rows::PairReader;
 use super::{
     DiffRequest, DiffResponse, MergeBaseInfo, PAGE_KEY_COUNT, RowChange, TableChangeCounts,
-    candidates::KeyScanner, state::State, working_set::MAX_DIFF_BYTES,
+    ancestry::AncestryComparison, candidates::KeyScanner, state::State,
+    working_set::MAX_DIFF_BYTES,
 };
 use crate::{
     Database, MAIN_BRANCH,
@@ -215,8 +216,11 @@ impl Database {
         new.translate_ids(translator);
         old.translate_ids(translator);
         if !request.has_old_state() || request.merge_base {
-            let ancestries = futures::try_join!(old.read_ancestry(), new.read_ancestry())?;
-            let opened = self.open_base(ancestries.0.intersect(&ancestries.1), translator).await?;
+            // The state with fewer ancestors has fewer that the other lacks.
+            let mut sides = [old.clone(), new.clone()];
+            sides.sort_by_key(|state| state.to_ancestor().1.commit_count);
+            let common = AncestryComparison::read(&sides[0], &sides[1..]).await?.common;
+            let opened = self.open_base(&sides[0], &sides[1..], common, translator).await?;
             base = opened.map(|opened| opened.resolve_conflicts(&new, old.clone()));
         }
         let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);

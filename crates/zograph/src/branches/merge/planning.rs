@@ -1,6 +1,6 @@
 //! Finds the merge base, merges the schemas, and chooses how the rows are merged.
 
-use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, slice, sync::Arc, time::Duration};
 
 use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{IdTranslator, Schema};
@@ -22,8 +22,8 @@ use crate::{
     branches::{
         PAGE_KEY_COUNT,
         adoption::{Adoption, SourcePin},
+        ancestry::{AncestryComparison, CommonAncestors},
         candidates::measure_batches,
-        lineage::Ancestry,
         state::State,
     },
     cursor::CursorCommits,
@@ -168,46 +168,44 @@ impl Merge {
         job.prepare_write(work).await
     }
 
-    /// Opens the target and `version` of the branch `source`, each with its ancestors.
+    /// Opens the target and `version` of the branch `source`, and compares their ancestors.
     async fn open_sides(
         &self,
         source: &str,
         version: Option<u64>,
-    ) -> Result<[(State, Ancestry); 2]> {
-        let open_side = |branch, version| async move {
-            let state = self.database.open_requested_state(branch, version).await?;
-            state.read_ancestry().await.map(|ancestry| (state, ancestry))
-        };
-        Ok(futures::try_join!(
-            open_side(&self.options.branch, self.get_target_version()),
-            open_side(source, version)
-        )?
-        .into())
+    ) -> Result<([State; 2], AncestryComparison)> {
+        let (target, source) = futures::try_join!(
+            self.database.open_requested_state(&self.options.branch, self.get_target_version()),
+            self.database.open_requested_state(source, version)
+        )?;
+        let comparison = AncestryComparison::read(&source, slice::from_ref(&target)).await?;
+        Ok(([target, source], comparison))
     }
 
-    /// Opens the base whose ancestors are `common`, which were those of the target and `version` of
-    /// `source`. With a short retention, a collector can release it as soon as a concurrent merge
-    /// has replaced it; the plan is then stale.
+    /// Opens the base whose ancestors are `common`, those of `target` and of `source`, which was
+    /// opened as `version`. With a short retention, a collector can release it as soon as a
+    /// concurrent merge has replaced it; the plan is then stale.
     async fn open_base(
         &self,
-        source: &str,
+        [target, source]: [&State; 2],
         version: Option<u64>,
-        common: Ancestry,
+        common: CommonAncestors,
         translator: &mut IdTranslator,
     ) -> Result<Base> {
-        let base = self.database.open_base(common.clone(), translator).await;
+        let others = slice::from_ref(target);
+        let base = self.database.open_base(source, others, common.clone(), translator).await;
         let is_unavailable = match &base {
             Ok(base) => base.as_ref().is_some_and(|base| !base.is_complete()),
             Err(error) => error.code == ErrorCode::VersionExpired,
         };
         if is_unavailable {
-            let [(_, known), (_, merged)] = self.open_sides(source, version).await?;
-            if known.intersect(&merged) != common {
+            let (_, comparison) = self.open_sides(&source.revision.branch, version).await?;
+            if comparison.common != common {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
         base?.ok_or_else(|| {
-            let target = &self.options.branch;
+            let (target, source) = (&target.revision.branch, &source.revision.branch);
             let message = format!("branches {target:?} and {source:?} have no common ancestor");
             Error::new(ErrorCode::Damaged, message)
         })
@@ -220,15 +218,14 @@ impl Merge {
         let (states, kind, source, ancestor_updates) = match &self.source {
             MergeSource::Branch { name, version } => {
                 let version = &self.page.position.map(|it| it.source_version).or(*version);
-                let [(mut target, known), (mut source, merged)] =
+                let ([mut target, mut source], comparison) =
                     self.open_sides(name, *version).await?;
-                let mut updates = known.list_updates(&merged);
+                let (common, mut updates) = (comparison.common.clone(), comparison.into_updates());
                 database.check_common_history([&target, &source]).await?;
                 database.identify_ancestors(&source, &target, &mut updates).await?;
                 target.translate_ids(translator);
                 source.translate_ids(translator);
-                let common = known.intersect(&merged);
-                let base = self.open_base(name, *version, common, translator).await?;
+                let base = self.open_base([&target, &source], *version, common, translator).await?;
                 database.check_bases(base.list_states(), [&target, &source]).await?;
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };

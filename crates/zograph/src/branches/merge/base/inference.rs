@@ -12,8 +12,7 @@ use zograph_store::boxed_future;
 use crate::{
     CommitKind, Database,
     branches::{
-        lineage::{AncestorUpdate, Ancestry},
-        merge::apply::MergeOutcome,
+        ancestry::list_missing_ancestors, lineage::AncestorUpdate, merge::apply::MergeOutcome,
         state::State,
     },
     counts::split_result,
@@ -33,8 +32,8 @@ pub(super) struct OwnCommits {
 }
 
 impl OwnCommits {
-    pub(super) fn new(own: &Ancestry, other: &Ancestry) -> Self {
-        Self { ranges: other.list_updates(own), spans: OnceCell::new() }
+    pub(super) async fn read(own: &[State], others: &[State]) -> Result<Self> {
+        Ok(Self { ranges: list_missing_ancestors(own, others).await?, spans: OnceCell::new() })
     }
 
     /// Returns whether these commits certainly left the row `key` of `table` as it was.

@@ -35,7 +35,11 @@ use super::{
 };
 use crate::{
     Database,
-    branches::{lineage::Ancestry, state::State},
+    branches::{
+        ancestry::{AncestryComparison, CommonAncestors},
+        state::State,
+    },
+    history::Revision,
 };
 
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
@@ -76,53 +80,65 @@ struct BaseInputs {
     right: Option<Bytes>,
 }
 
-/// The bases that one merge has opened, by depth and ancestors. Many of its bases share their own.
-type OpenedBases = BTreeMap<(usize, Ancestry), Result<Option<Base>>>;
+/// The bases that one merge has opened, by depth and commits. Many of its bases share their own.
+type OpenedBases = BTreeMap<(usize, Vec<Revision>), Result<Option<Base>>>;
 /// One row in each [`MergedBase`] that has computed it, by the address of that base.
 type KnownValues = BTreeMap<usize, BaseValue>;
 
 impl Database {
-    /// Opens the base whose ancestors are `common`, in the IDs of `translator`. Returns `None` if
-    /// that set is empty.
+    /// Opens the base whose ancestors are `common`, those of both `state` and `others`, in the IDs of
+    /// `translator`. Returns `None` if there are none.
     pub(in crate::branches) async fn open_base(
         &self,
-        common: Ancestry,
+        state: &State,
+        others: &[State],
+        common: CommonAncestors,
         translator: &mut IdTranslator,
     ) -> Result<Option<Base>> {
-        self.open_nested_base(common, 0, translator, &mut OpenedBases::new()).await
+        let states = self.find_merge_bases(state, others, common).await?;
+        self.merge_bases(states, 0, translator, &mut OpenedBases::new()).await
     }
 
-    fn open_nested_base<'a>(
+    /// Opens the base of the merge base `state` and the merge bases `others`.
+    async fn open_nested_base(
+        &self,
+        state: &State,
+        others: &[State],
+        depth: usize,
+        translator: &mut IdTranslator,
+        opened_bases: &mut OpenedBases,
+    ) -> Result<Option<Base>> {
+        if depth > MAX_BASE_DEPTH {
+            let message = format!("a merge reads at most {MAX_BASE_DEPTH} levels of their bases");
+            return Err(Error::new(ErrorCode::VersionExpired, message));
+        }
+        let common = AncestryComparison::read(state, others).await?.common;
+        let states = self.find_merge_bases(state, others, common).await?;
+        let key = (depth, states.iter().map(|state| state.revision.clone()).collect());
+        if let Some(base) = opened_bases.get(&key) {
+            return base.clone();
+        }
+        let base = self.merge_bases(states, depth, translator, opened_bases).await;
+        opened_bases.insert(key, base.clone());
+        base
+    }
+
+    fn merge_bases<'a>(
         &'a self,
-        common: Ancestry,
+        mut states: Vec<State>,
         depth: usize,
         translator: &'a mut IdTranslator,
         opened_bases: &'a mut OpenedBases,
     ) -> BoxFuture<'a, Result<Option<Base>>> {
         let open = async move {
-            if depth > MAX_BASE_DEPTH {
-                let message =
-                    format!("a merge reads at most {MAX_BASE_DEPTH} levels of their bases");
-                return Err(Error::new(ErrorCode::VersionExpired, message));
-            }
-            let mut states = self.find_merge_bases(&common).await?;
             states.iter_mut().for_each(|state| state.translate_ids(translator));
-            let mut states = states.into_iter().peekable();
-            let Some(first) = states.next() else { return Ok(None) };
-            let mut ancestry = Ancestry::default();
-            if states.peek().is_some() {
-                ancestry = first.read_ancestry().await?;
-            }
-            let mut left = Base::State(first);
-            for right in states {
-                let right_ancestry = right.read_ancestry().await?;
-                let key = (depth + 1, ancestry.intersect(&right_ancestry));
-                if !opened_bases.contains_key(&key) {
-                    let base =
-                        self.open_nested_base(key.1.clone(), key.0, translator, opened_bases).await;
-                    opened_bases.insert(key.clone(), base);
-                }
-                let base = match opened_bases[&key].clone() {
+            let Some(first) = states.first() else { return Ok(None) };
+            let mut left = Base::State(first.clone());
+            for index in 1..states.len() {
+                let (merged, right) = (&states[..index], &states[index]);
+                let base =
+                    self.open_nested_base(right, merged, depth + 1, translator, opened_bases);
+                let base = match base.await {
                     Err(mut error) if error.code == ErrorCode::VersionExpired => {
                         // Only their base tells whether one added a definition or the other
                         // dropped it.
@@ -139,10 +155,12 @@ impl Database {
                     }
                     result => result?,
                 };
-                let own_commits = [[&right_ancestry, &ancestry], [&ancestry, &right_ancestry]]
-                    .map(|[own, other]| OwnCommits::new(own, other));
-                ancestry.extend(&right_ancestry);
-                left = Base::merge(self, base, left, right, own_commits).await?;
+                let added = std::slice::from_ref(right);
+                let own_commits = futures::try_join!(
+                    OwnCommits::read(added, merged),
+                    OwnCommits::read(merged, added)
+                )?;
+                left = Base::merge(self, base, left, right.clone(), own_commits.into()).await?;
             }
             Ok(Some(left))
         };

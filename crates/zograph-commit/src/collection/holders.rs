@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
 use zograph_store::boxed_future;
 use zograph_table::FileId;
 
 use super::roots::Roots;
-use super::{Collector, retry_while_changing};
+use super::{Collector, MAX_CONCURRENT_RELEASES, retry_while_changing};
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{WRITE_ID_TREE, WriteRecord};
 use crate::operations::Request;
@@ -46,9 +46,7 @@ impl Collector {
         let pins = self.state.lock().held_pins.get(holder.name().as_str()).cloned();
         let mut pins = pins.unwrap_or_default();
         pins.retain(|held| !self.is_released(&held.pin));
-        for held in &pins {
-            self.fence_abandoned_write(holder, held).await?;
-        }
+        self.map_pins(&pins, |held| self.fence_abandoned_write(holder, held)).await?;
         if pins.is_empty() {
             return Ok(());
         }
@@ -56,11 +54,28 @@ impl Collector {
         if unused.is_empty() || self.is_release_deferred().await? {
             return Ok(());
         }
-        for held in unused {
-            let source = self.node.get_branch(&held.source)?;
-            self.release_pins(&source, vec![held.pin]).await?;
-            self.state.lock().changed_holders.insert(held.source);
-        }
+        self.map_pins(&unused, |held| self.release_held_pin(held)).await.map(drop)
+    }
+
+    /// Runs `step` for each of `pins` concurrently, and returns the results in any order. All holders
+    /// share one limit: `main` can hold a pin on every other branch, and each of those many on `main`.
+    async fn map_pins<'a, P, T, F: Future<Output = Result<T>>>(
+        &self,
+        pins: &'a [P],
+        step: impl Fn(&'a P) -> F,
+    ) -> Result<Vec<T>> {
+        let step = &step;
+        let run_step = |index: usize| async move {
+            let _permit = self.pin_permits.acquire().await;
+            Box::pin(step(&pins[index])).await
+        };
+        let steps = stream::iter(0..pins.len()).map(run_step);
+        steps.buffer_unordered(MAX_CONCURRENT_RELEASES).try_collect().await
+    }
+
+    async fn release_held_pin(&self, held: &HeldPin) -> Result<()> {
+        self.release_pins(&self.node.get_branch(&held.source)?, vec![held.pin.clone()]).await?;
+        self.state.lock().changed_holders.insert(held.source.clone());
         Ok(())
     }
 
@@ -105,8 +120,12 @@ impl Collector {
             roots => roots?,
         };
         let (mut unused, mut committed) = (Vec::new(), Vec::new());
-        for held in pins {
-            match roots.snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await? {
+        let snapshot = &roots.snapshot;
+        let records = self.map_pins(pins, |held| async move {
+            Ok((held, snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await?))
+        });
+        for (held, record) in records.await? {
+            match record {
                 Some(WriteRecord::Fenced) => unused.push(held.clone()),
                 Some(WriteRecord::Committed { version, .. }) if self.is_unneeded(&held.pin) => {
                     committed.push((held, version));
@@ -117,19 +136,31 @@ impl Collector {
         if committed.is_empty() {
             return Ok(unused);
         }
-        let foreign_files = list_foreign_files(&roots).await?;
-        for (held, commit_version) in committed {
-            let source = self.node.get_branch(&held.source)?;
-            let files = retry_while_changing(&source, || list_pinned_files(&source, &held.pin));
-            // An earlier version of the holder has its files under an earlier pin.
-            let is_reached = |file: &FileId| {
-                foreign_files.get(file).is_some_and(|&version| version >= commit_version)
-            };
-            if !files.await?.iter().any(is_reached) {
-                unused.push(held.clone());
-            }
-        }
+        let foreign_files = &list_foreign_files(&roots).await?;
+        let unreached = self.map_pins(&committed, |&(held, commit_version)| async move {
+            let is_reached = self.reaches_pinned_file(foreign_files, held, commit_version).await?;
+            Ok((!is_reached).then(|| held.clone()))
+        });
+        unused.extend(unreached.await?.into_iter().flatten());
         Ok(unused)
+    }
+
+    /// Returns whether the holder reaches a file of `held` from `commit_version` on. An earlier
+    /// version has its files under an earlier pin.
+    async fn reaches_pinned_file(
+        &self,
+        foreign_files: &ForeignFiles,
+        held: &HeldPin,
+        commit_version: u64,
+    ) -> Result<bool> {
+        // This is true of `main`, and of a deleted branch whose versions have expired.
+        if foreign_files.is_empty() {
+            return Ok(false);
+        }
+        let source = self.node.get_branch(&held.source)?;
+        let files = retry_while_changing(&source, || list_pinned_files(&source, &held.pin)).await?;
+        let mut versions = files.iter().filter_map(|file| foreign_files.get(file));
+        Ok(versions.any(|&version| version >= commit_version))
     }
 }
 

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::OwnerId;
 
@@ -84,6 +85,8 @@ pub struct Collector {
     now_ms: u64,
     state: Mutex<State>,
     branch_queue: BranchQueue,
+    /// One for each held pin that is being examined or released.
+    pin_permits: Semaphore,
 }
 
 /// The version in a head, and when the store wrote that head.
@@ -176,7 +179,8 @@ impl Collector {
         node.check_heads_exist().await?;
         let now_ms = node.store().read_clock_ms().await?;
         let (state, branch_queue) = Default::default();
-        Ok(Self { node, options, policy, now_ms, state, branch_queue })
+        let pin_permits = Semaphore::new(MAX_CONCURRENT_RELEASES);
+        Ok(Self { node, options, policy, now_ms, state, branch_queue, pin_permits })
     }
 
     /// Opens a job on `branch` that can report this collection's progress. `kind` must start with

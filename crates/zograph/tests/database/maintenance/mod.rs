@@ -13,6 +13,7 @@ mod forks;
 mod leftovers;
 mod lost_branches;
 mod merge_bases;
+mod merged_names;
 mod paused_merges;
 mod restored_stores;
 mod result_expiry;

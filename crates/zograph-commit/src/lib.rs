@@ -95,7 +95,8 @@ pub use options::{NodeOptions, PublishOptions, ThreadPools};
 pub use reader::{Commit, ReadRoute};
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{
-    HeldMemory, MAX_COMMIT_BYTES, Prefetcher, ScanPage, Snapshot, Transaction, WriteVisibility,
+    HeldMemory, MAX_COMMIT_BYTES, MAX_LEASE_DURATION, Prefetcher, ScanPage, Snapshot, Transaction,
+    WriteFilter, WriteVisibility,
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use tokens::TOKENS_KEY;

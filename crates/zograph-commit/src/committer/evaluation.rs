@@ -5,6 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -60,8 +61,8 @@ pub(super) struct Evaluation {
     pub(super) record: Record,
     pub(super) rows: PreparedRows,
     pub(super) reads: ReadSet,
-    /// What a stale plan has read, if that stays reserved for the next plan.
-    pub(super) resend_reads: Option<Box<ReadSet>>,
+    /// What stays reserved for the next plan of a refused write, and for how long.
+    pub(super) lease_request: Option<Box<(ReadSet, Duration)>>,
     /// Whether the outcome may depend on any job or bulk edit, rather than on the rows alone.
     pub(super) depends_on_control: bool,
     /// Holds the memory of the record until it is published.
@@ -172,12 +173,12 @@ pub(super) async fn evaluate_request(
         }
         Err(_) => Err(create_timeout_error()),
     };
-    let mut resend_reads = None;
+    let mut lease_request = None;
     if let Err(error) = &outcome {
         let (code, needs_new_plan) = (error.code, error.needs_new_plan());
         transaction.discard_effects();
         if needs_new_plan {
-            resend_reads = transaction.take_reserved_reads();
+            lease_request = transaction.take_lease_request();
             // Later commits cannot make a plan current again. With its reads, the write would lose
             // to them, and stop their writers for a second evaluation that has the same outcome.
             transaction = Transaction::with_meter(transaction.snapshot().clone(), None);
@@ -215,7 +216,7 @@ pub(super) async fn evaluate_request(
         record,
         rows,
         reads,
-        resend_reads,
+        lease_request,
         depends_on_control,
         meter,
     };

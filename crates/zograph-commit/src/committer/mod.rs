@@ -17,6 +17,7 @@ mod evaluation;
 mod fairness;
 mod inbox;
 mod intents;
+mod leases;
 mod maintenance;
 mod merger;
 mod publisher;

@@ -1,15 +1,16 @@
 //! Puts evaluated requests in a serial order: it checks that what a request read is unchanged, and
 //! applies its record. It never waits for a request, and evaluates only light ones again itself.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
+use super::leases::Leases;
 use super::reservations::{Reservations, Ticket};
 use crate::context::MAX_READ_RETRIES;
 use crate::flow::PerClass;
@@ -31,16 +32,6 @@ const MAX_UNRESERVED_LOSSES: u32 = 3;
 
 /// The writes that were in flight during a takeover have arrived within this time.
 const FIRST_SWAP_LIFETIME: Duration = Duration::from_secs(1);
-
-/// How long the reads of a stale plan stay reserved for its resend.
-const RESEND_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A refused write whose reservation under `ticket` outlives its request.
-struct ExpectedResend {
-    write_id: String,
-    ticket: Ticket,
-    deadline: Instant,
-}
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -71,8 +62,7 @@ struct Sequencer {
     group: Group,
     group_units: PerClass<usize>,
     reservations: Reservations<(QueuedRequest, Evaluation)>,
-    /// In the order of their deadlines.
-    expected_resends: VecDeque<ExpectedResend>,
+    leases: Leases,
     /// The requests that waited for a reservation which has ended, by whether they are heavy and
     /// then in order. A light one thus waits for one heavy evaluation, not for a queue of them.
     released: BTreeMap<(bool, Ticket), (QueuedRequest, Evaluation)>,
@@ -104,7 +94,7 @@ pub(super) async fn run_sequencer(
         group: Group::new(snapshot),
         group_units: PerClass::default(),
         reservations: Reservations::default(),
-        expected_resends: VecDeque::new(),
+        leases: Leases::default(),
         released: BTreeMap::new(),
         finished: Vec::new(),
         inherited,
@@ -114,7 +104,7 @@ pub(super) async fn run_sequencer(
         let mut heavy = None;
         tokio::select! {
             biased;
-            Some(ticket) = wait_for_expiry(&mut sequencer.expected_resends) => {
+            Some(ticket) = sequencer.leases.wait_for_expiry() => {
                 sequencer.release_reservation(ticket);
             }
             _ = inputs.light.recv_many(&mut light, MAX_GROUP_SIZE) => {}
@@ -130,12 +120,6 @@ pub(super) async fn run_sequencer(
             tokio::task::yield_now().await;
         }
     }
-}
-
-/// Removes the first of `resends` at its deadline, and returns its ticket.
-async fn wait_for_expiry(resends: &mut VecDeque<ExpectedResend>) -> Option<Ticket> {
-    sleep_until(resends.front()?.deadline).await;
-    resends.pop_front().map(|resend| resend.ticket)
 }
 
 /// Returns `None` if the epoch has ended, or ends because its state cannot be loaded.
@@ -188,11 +172,16 @@ impl Sequencer {
 
     /// Appends the record of `queued`, or arranges for the request to come back.
     fn sequence_request(&mut self, mut queued: QueuedRequest, mut evaluation: Evaluation) {
-        self.inherit_reservation(&mut queued);
+        self.inherit_lease(&mut queued);
         loop {
             let Evaluation { record, rows, .. } = &evaluation;
             if let Some(holder) = self.reservations.find_holder(queued.ticket, record, rows) {
                 self.committer.scope.increment_counter(Counter::ReservationWaits);
+                if !self.leases.admit_waiter(holder, queued.request.get_cost().units) {
+                    let message = "many writes wait for a job that is about to commit their rows";
+                    evaluation.decline(Error::new(ErrorCode::Throttled, message));
+                    return self.finish_request(queued, evaluation);
+                }
                 self.release_reservation(queued.ticket);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
@@ -218,23 +207,29 @@ impl Sequencer {
         }
     }
 
-    /// Gives an expected resend the ticket of the refused request, and with it the reservation.
-    fn inherit_reservation(&mut self, queued: &mut QueuedRequest) {
+    /// Gives a write the ticket of the lease of its write ID, and with it the reservation.
+    fn inherit_lease(&mut self, queued: &mut QueuedRequest) {
         let Some(write) = queued.request.get_write() else { return };
-        let index = self.expected_resends.iter().position(|it| it.write_id == write.write_id);
-        if let Some(resend) = index.and_then(|index| self.expected_resends.remove(index)) {
-            self.release_reservation(std::mem::replace(&mut queued.ticket, resend.ticket));
+        if let Some(ticket) = self.leases.begin_use(&write.write_id) {
+            self.release_reservation(std::mem::replace(&mut queued.ticket, ticket));
         }
     }
 
-    /// Reserves `reads` for the resend of `write_id`, under a ticket after those of all admitted
-    /// requests. So a request waits for at most one resend of each plan.
-    fn expect_resend(&mut self, write_id: String, reads: ReadSet) {
-        let ticket = self.committer.issue_ticket();
-        self.committer.scope.increment_counter(Counter::Reservations);
-        self.reservations.reserve_reads(ticket, reads, false);
-        let deadline = Instant::now() + RESEND_TIMEOUT;
-        self.expected_resends.push_back(ExpectedResend { write_id, ticket, deadline });
+    /// Ends the reservation of the decided request `queued` unless it is a lease that continues, and
+    /// grants the lease that `evaluation` asks for.
+    fn update_lease(&mut self, queued: &QueuedRequest, evaluation: &mut Evaluation) {
+        let needs_new_plan = evaluation.outcome.as_ref().is_err_and(Error::needs_new_plan);
+        if !self.leases.finish_use(queued.ticket, needs_new_plan) {
+            self.release_reservation(queued.ticket);
+        }
+        let request = evaluation.lease_request.take().filter(|_| needs_new_plan);
+        if let Some((request, write)) = request.zip(queued.request.get_write()) {
+            let (reads, duration) = *request;
+            // A new ticket follows all admitted requests, so none waits for two leases of one job.
+            let ticket = self.leases.grant_lease(write, duration, || self.committer.issue_ticket());
+            self.committer.scope.increment_counter(Counter::Reservations);
+            self.reservations.reserve_reads(ticket, reads, false);
+        }
     }
 
     fn check_evaluation(&self, queued: &QueuedRequest, evaluation: &Evaluation) -> Validity {
@@ -288,21 +283,16 @@ impl Sequencer {
         None
     }
 
-    fn finish_request(&mut self, queued: QueuedRequest, evaluation: Evaluation) {
+    fn finish_request(&mut self, queued: QueuedRequest, mut evaluation: Evaluation) {
         queued.timer.record_sequenced();
+        self.update_lease(&queued, &mut evaluation);
         let is_held = !evaluation.is_fault()
             && self.committer.record_guards(
                 &queued,
                 &evaluation.reads.guards,
                 evaluation.record.commit.is_some(),
             );
-        let Evaluation { mut outcome, mut record, rows, reads, resend_reads, meter, .. } =
-            evaluation;
-        if let Some((reads, write)) = resend_reads.zip(queued.request.get_write())
-            && outcome.as_ref().is_err_and(Error::needs_new_plan)
-        {
-            self.expect_resend(write.write_id.clone(), *reads);
-        }
+        let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1
@@ -322,7 +312,6 @@ impl Sequencer {
             }
         }
         let (reply, cost) = (Reply::from_outcome(outcome), queued.request.get_cost());
-        self.release_reservation(queued.ticket);
         self.reservations.record_sequenced(queued.ticket);
         // A refusal for overload rests on no state, and the store may be its cause.
         let is_throttled =
@@ -371,6 +360,11 @@ impl Sequencer {
             && let Some(sender) = self.committer.seal_sender.lock().take()
         {
             let _ = sender.send(snapshot.clone());
+        }
+        for edit in &record.edits {
+            if let Edit::CloseJob(id) = edit {
+                self.leases.expire_job_lease(*id);
+            }
         }
         self.group.byte_count += record.estimate_bytes();
         self.group.records.push(record);

@@ -18,7 +18,10 @@ pub(crate) use layout::{Layout, compute_order};
 pub use meter::HeldMemory;
 pub(crate) use meter::Meter;
 pub use prefetched::Prefetcher;
+pub use read_set::WriteFilter;
 pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
 pub use snapshot::Snapshot;
 pub(crate) use snapshot_list::SnapshotList;
-pub use transaction::{MAX_COMMIT_BYTES, ScanPage, Transaction, WriteVisibility};
+pub use transaction::{
+    MAX_COMMIT_BYTES, MAX_LEASE_DURATION, ScanPage, Transaction, WriteVisibility,
+};

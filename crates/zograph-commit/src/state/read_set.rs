@@ -1,6 +1,7 @@
 //! What an evaluation read, and whether it would read the same from a later state.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use zograph_store::boxed_future;
@@ -15,6 +16,12 @@ const MAX_PROBED_KEYS: usize = 256;
 
 /// A series of up to this many writes is compared with the reads one by one.
 const MAX_LINEAR_WRITE_COUNT: usize = 8;
+
+/// Selects the writes that a job depends on, whose keys are too many to list as reads.
+pub trait WriteFilter: Send + Sync {
+    /// `value` is `None` for a deletion. The sequencer calls this, so it must be quick.
+    fn matches_write(&self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> bool;
+}
 
 struct KeyRead {
     tree: TreeId,
@@ -31,6 +38,7 @@ pub(crate) struct ReadSet {
     /// All keys in one buffer, which saves an allocation per read.
     key_bytes: Vec<u8>,
     ranges: Vec<(TreeId, KeyRange)>,
+    filters: Vec<(TreeId, Arc<dyn WriteFilter>)>,
     pub(crate) guards: Vec<GuardCheck>,
     /// Any later commit invalidates the evaluation.
     pub(crate) depends_on_version: bool,
@@ -65,6 +73,7 @@ pub(crate) struct TreeReads<'a> {
     keys: &'a [KeyRead],
     key_bytes: &'a [u8],
     ranges: &'a [(TreeId, KeyRange)],
+    filters: &'a [(TreeId, Arc<dyn WriteFilter>)],
 }
 
 fn get_stamp(tree: TreeId, state: &LogState) -> u64 {
@@ -78,15 +87,20 @@ fn select_tree<T>(items: &[T], tree: TreeId, get_tree: impl Fn(&T) -> TreeId) ->
 
 impl TreeReads<'_> {
     pub(crate) fn is_empty(&self) -> bool {
-        self.keys.is_empty() && self.ranges.is_empty()
+        self.keys.is_empty() && self.has_only_keys()
     }
 
-    /// Whether the reads differ after a write that leaves `key` with a row, or without one.
-    fn is_affected_by(&self, key: &[u8], exists: bool) -> bool {
+    fn has_only_keys(&self) -> bool {
+        self.ranges.is_empty() && self.filters.is_empty()
+    }
+
+    /// Whether the reads differ after a write of `value`, or a deletion, at `key`.
+    fn is_affected_by(&self, key: &[u8], value: Option<&[u8]>) -> bool {
         let range_count = self.ranges.partition_point(|(_, range)| range.start <= key);
         let key_index = self.keys.binary_search_by(|read| self.get_key(read).cmp(key));
         self.ranges[..range_count].last().is_some_and(|(_, range)| range.contains(key))
-            || key_index.is_ok_and(|index| self.keys[index].existed != Some(exists))
+            || key_index.is_ok_and(|index| self.keys[index].existed != Some(value.is_some()))
+            || self.filters.iter().any(|(_, filter)| filter.matches_write(self.tree, key, value))
     }
 
     /// Whether one of the writes at `indexes`, whose keys ascend, affects the reads. It skips the
@@ -94,10 +108,10 @@ impl TreeReads<'_> {
     pub(crate) fn is_affected_by_series<'k>(
         mut self,
         indexes: Range<usize>,
-        get_write: &impl Fn(usize) -> (&'k [u8], bool),
+        get_write: &impl Fn(usize) -> (&'k [u8], Option<&'k [u8]>),
     ) -> bool {
-        if indexes.len() <= MAX_LINEAR_WRITE_COUNT {
-            return indexes.map(get_write).any(|(key, exists)| self.is_affected_by(key, exists));
+        if indexes.len() <= MAX_LINEAR_WRITE_COUNT || !self.filters.is_empty() {
+            return indexes.map(get_write).any(|(key, value)| self.is_affected_by(key, value));
         }
         let (first, last) = (get_write(indexes.start).0, get_write(indexes.end - 1).0);
         let keys = &self.keys[self.keys.partition_point(|read| self.get_key(read) < first)..];
@@ -117,6 +131,9 @@ impl TreeReads<'_> {
 
     /// The smallest range that contains every read.
     fn compute_span(&self) -> KeyRange {
+        if !self.filters.is_empty() {
+            return KeyRange::all();
+        }
         let keys = [self.keys.first(), self.keys.last()].into_iter().flatten().map(|read| {
             let key = self.get_key(read);
             KeyRange {
@@ -142,7 +159,7 @@ impl TreeReads<'_> {
         let has_deletion =
             memtables.clone().any(|memtable| memtable.get_last_deletion_version() > stamp);
         let mut reads = self.keys.iter().filter(|read| has_deletion || read.existed != Some(true));
-        let is_changed = if self.ranges.is_empty() && reads.clone().nth(MAX_PROBED_KEYS).is_none() {
+        let is_changed = if self.has_only_keys() && reads.clone().nth(MAX_PROBED_KEYS).is_none() {
             reads.any(|read| {
                 let cell =
                     memtables.clone().find_map(|table| table.get(self.get_key(read), u64::MAX));
@@ -154,7 +171,7 @@ impl TreeReads<'_> {
             memtables.flat_map(|memtable| memtable.list_changes_after(stamp)).any(|series| {
                 let get_write = |index| {
                     let entry = series.get_entry(index);
-                    (&entry.key[..], entry.value.is_some())
+                    (&entry.key[..], entry.value.as_deref())
                 };
                 self.is_affected_by_series(0..series.count_entries(), &get_write)
             })
@@ -186,7 +203,7 @@ impl TreeReads<'_> {
             meter.wait_for_slice().await;
             let visit = scanner.visit_entries(|key, value| {
                 meter.add_work(1);
-                match self.is_affected_by(key, value.is_some()) {
+                match self.is_affected_by(key, value) {
                     false if !meter.is_slice_exhausted() => ControlFlow::Continue(()),
                     is_affected => ControlFlow::Break(is_affected),
                 }
@@ -224,6 +241,13 @@ impl ReadSet {
         let byte_count = size_of::<(TreeId, KeyRange)>() + range.start.len() * 2;
         self.ranges.push((tree, range));
         byte_count
+    }
+
+    pub(crate) fn add_filter(&mut self, tree: TreeId, filter: Arc<dyn WriteFilter>) {
+        if !self.filters.iter().any(|other| other.0 == tree && Arc::ptr_eq(&other.1, &filter)) {
+            let index = self.filters.partition_point(|other| other.0 < tree);
+            self.filters.insert(index, (tree, filter));
+        }
     }
 
     pub(crate) fn count_ranges(&self) -> usize {
@@ -271,26 +295,33 @@ impl ReadSet {
             keys: select_tree(&self.keys, tree, |read| read.tree),
             key_bytes: &self.key_bytes,
             ranges: select_tree(&self.ranges, tree, |read| read.0),
+            filters: select_tree(&self.filters, tree, |read| read.0),
         }
     }
 
     fn list_tree_reads(&self) -> impl Iterator<Item = TreeReads<'_>> {
         let (mut keys, mut ranges) = (&self.keys[..], &self.ranges[..]);
+        let mut filters = &self.filters[..];
         std::iter::from_fn(move || {
-            let first_trees =
-                [keys.first().map(|read| read.tree), ranges.first().map(|read| read.0)];
+            let first_trees = [
+                keys.first().map(|read| read.tree),
+                ranges.first().map(|read| read.0),
+                filters.first().map(|read| read.0),
+            ];
             let tree = first_trees.into_iter().flatten().min()?;
             Some(TreeReads {
                 tree,
                 keys: keys.split_off(..keys.partition_point(|read| read.tree == tree))?,
                 key_bytes: &self.key_bytes,
                 ranges: ranges.split_off(..ranges.partition_point(|read| read.0 == tree))?,
+                filters: filters.split_off(..filters.partition_point(|read| read.0 == tree))?,
             })
         })
     }
 
     /// Covers consecutive reads of each tree by their span.
     pub(crate) fn into_ranges(mut self, max_count: usize) -> Vec<(TreeId, KeyRange)> {
+        self.ranges.extend(self.filters.drain(..).map(|(tree, _)| (tree, KeyRange::all())));
         self.sort();
         let (mut spans, size) = (Vec::new(), |count: usize| count.div_ceil(max_count).max(1));
         for all in self.list_tree_reads() {
@@ -374,7 +405,7 @@ mod tests {
                 ranges.iter().any(|range| range.contains(key))
                     || keys.iter().any(|read| read.0 == *key && read.1 != Some(*exists))
             });
-            let get_write = |index: usize| (&writes[index].0[..], writes[index].1);
+            let get_write = |index: usize| (&writes[index].0[..], writes[index].1.then_some(&[][..]));
             let actual = reads.get_tree_reads(tree).is_affected_by_series(0..writes.len(), &get_write);
             prop_assert_eq!(actual, expected);
         }

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry as MapEntry;
 use std::ops::Bound;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,13 +15,17 @@ use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, Tre
 
 use super::gaps::Gaps;
 use super::prefetched::PrefetchedReads;
-use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot};
+use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot, WriteFilter};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, KeyGenerator, Result};
 
 /// The limit on what one commit produces: the keys and values that it writes to every tree, after
 /// defaults, updates and indexes, and 64 bytes for each of those entries.
 pub const MAX_COMMIT_BYTES: usize = 256 << 20;
+
+/// The longest time for which [`Transaction::request_lease`] delays other writes. It leaves them half
+/// of the time in which the committer evaluates a request.
+pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(10);
 
 /// The memory of an entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
@@ -89,7 +94,7 @@ pub struct Transaction {
     key_generator: Option<KeyGenerator>,
     /// Whether the evaluator has checked that the collector cannot delete the runs it adds.
     pub(crate) has_checked_files: bool,
-    reserves_reads_if_stale: bool,
+    lease_duration: Option<Duration>,
 }
 
 impl Transaction {
@@ -150,7 +155,7 @@ impl Transaction {
             commit: None,
             log_details: Bytes::new(),
             has_checked_files: false,
-            reserves_reads_if_stale: false,
+            lease_duration: None,
         }
     }
 
@@ -470,17 +475,23 @@ impl Transaction {
         self.record_read(|reads| reads.add_range(tree, range));
     }
 
-    /// If the evaluation asks for a new plan, writes to what it has read wait for the next write with
-    /// its write ID, for a bounded time. It is for a plan that such writes keep making stale.
-    pub fn reserve_reads_if_stale(&mut self) {
-        self.reserves_reads_if_stale = true;
+    /// Makes the transaction depend on the writes to `tree` that `filter` matches.
+    pub fn watch_writes(&self, tree: TreeId, filter: Arc<dyn WriteFilter>) {
+        self.update_read_set(|reads| reads.add_filter(tree, filter));
     }
 
-    /// Takes the reads of a stale plan, if [`Self::reserve_reads_if_stale`] was called.
-    pub(crate) fn take_reserved_reads(&mut self) -> Option<Box<ReadSet>> {
-        let mut reads = self.read_set.take_if(|_| self.reserves_reads_if_stale)?.into_inner();
+    /// If the evaluation asks for a new plan, writes to what it has read wait for up to `duration`,
+    /// until a write with its write ID has another outcome.
+    pub fn request_lease(&mut self, duration: Duration) {
+        self.lease_duration = Some(duration);
+    }
+
+    /// Takes the reads and the duration, if [`Self::request_lease`] was called.
+    pub(crate) fn take_lease_request(&mut self) -> Option<Box<(ReadSet, Duration)>> {
+        let duration = self.lease_duration?;
+        let mut reads = self.read_set.take()?.into_inner();
         reads.sort();
-        Some(Box::new(reads))
+        Some(Box::new((reads, duration)))
     }
 
     /// Forgets the reads of keys so far, and returns ranges that cover them: for each tree, up to

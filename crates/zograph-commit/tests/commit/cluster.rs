@@ -149,7 +149,7 @@ impl Evaluator for CounterEvaluator {
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());
         } else if operation == "stale" {
-            transaction.reserve_reads_if_stale();
+            transaction.request_lease(Duration::from_secs(2));
             transaction.watch_range(COUNTER_TREE, KeyRange::with_prefix(key.as_bytes()));
             return Err(Error::new(ErrorCode::Conflict, "stale plan").with_new_plan_request());
         } else if operation == "compute" {

@@ -94,6 +94,41 @@ async fn reservation_of_a_stale_plan_ends_with_its_resend_or_its_timeout() -> Re
 }
 
 #[tokio::test(start_paused = true)]
+async fn lease_outlasts_further_stale_plans_up_to_its_maximum_duration() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    branch.write(create_write("job", "stale s")).await.unwrap_err();
+    let start = Instant::now();
+    let extend_lease = async {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            branch.write(create_write("job", "stale s")).await.unwrap_err();
+        }
+    };
+    tokio::select! {
+        biased;
+        receipt = branch.write(create_write("waiter", "add s")) => receipt?,
+        never = extend_lease => never,
+    };
+    let difference = start.elapsed().abs_diff(zograph_commit::MAX_LEASE_DURATION);
+    assert!(difference < Duration::from_millis(500), "{:?}", start.elapsed());
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_wait_for_a_lease_do_not_fill_the_queue() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = &cluster.get_main(0)?;
+    branch.write(create_write("job", "stale s")).await.unwrap_err();
+    let writes =
+        (0..1_500).map(|it| branch.write(create_write(&format!("w{it}"), &format!("add s{it}"))));
+    let results = futures::future::join_all(writes).await;
+    let codes = Vec::from_iter(results.into_iter().filter_map(|it| Some(it.err()?.code)));
+    assert_eq!(codes, [zograph_commit::ErrorCode::Throttled; 1_500 - 1_024]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_that_are_too_large_to_repeat_hardly_delay_small_writes() -> Result<()> {
     let cluster = start_cluster(NodeOptions::default()).await?;
     let branch = &cluster.get_main(0)?;

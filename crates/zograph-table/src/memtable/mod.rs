@@ -52,9 +52,9 @@ impl HashedRow {
         Self { hash: hash_key(&key), key, value }
     }
 
-    /// The key, and whether it has a value.
-    pub fn get_change(&self) -> (&[u8], bool) {
-        (&self.key, self.value.is_some())
+    /// The key, and the value unless the row is a deletion.
+    pub fn get_change(&self) -> (&[u8], Option<&[u8]>) {
+        (&self.key, self.value.as_deref())
     }
 }
 

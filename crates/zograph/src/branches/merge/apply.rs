@@ -125,7 +125,7 @@ impl MergePlan {
     ) -> Result<Bytes> {
         self.is_in_committer = true;
         if self.is_starving {
-            transaction.reserve_reads_if_stale();
+            transaction.request_lease(std::time::Duration::from_secs(2));
         }
         let checked = transaction.snapshot().rewind(self.checked_version);
         let mut lineage = self.check_target(transaction).await?;

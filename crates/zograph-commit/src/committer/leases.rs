@@ -1,0 +1,96 @@
+//! Reservations that outlive their requests. A state machine without I/O.
+//!
+//! A job whose plans keep becoming stale asks for a **lease** of the keys that they depend on. Later
+//! writes of those keys wait until a write with the job's write ID is decided, the job ends, or the
+//! lease expires. Like any reservation, a lease only orders requests, so a takeover may forget it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::reservations::Ticket;
+use crate::format::JobId;
+use crate::{MAX_LEASE_DURATION, Write};
+
+/// Waiting writes occupy the committer's queue. Beyond this cost, a quarter of the smallest queue,
+/// they are refused instead, so that writes of other keys are still admitted.
+const MAX_WAITING_UNITS: usize = 1024;
+
+struct Lease {
+    write_id: String,
+    job: Option<JobId>,
+    started_at: Instant,
+    deadline: Instant,
+    /// A write with `write_id` has the lease's ticket and is not decided. The lease cannot end then.
+    is_in_use: bool,
+    waiting_units: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Leases(BTreeMap<Ticket, Lease>);
+
+impl Leases {
+    /// Returns the ticket of the lease of `write_id`, which the caller's request then has until it
+    /// calls [`Self::finish_use`].
+    pub(super) fn begin_use(&mut self, write_id: &str) -> Option<Ticket> {
+        let (ticket, lease) = self.0.iter_mut().find(|(_, lease)| lease.write_id == write_id)?;
+        (!std::mem::replace(&mut lease.is_in_use, true)).then_some(*ticket)
+    }
+
+    /// Returns whether `ticket` is a lease that continues, as it does if its write `needs_new_plan`.
+    pub(super) fn finish_use(&mut self, ticket: Ticket, needs_new_plan: bool) -> bool {
+        if !needs_new_plan {
+            self.0.remove(&ticket);
+        }
+        self.0.get_mut(&ticket).map(|lease| lease.is_in_use = false).is_some()
+    }
+
+    /// Starts or extends the lease of `write`, and returns its ticket.
+    pub(super) fn grant_lease(
+        &mut self,
+        write: &Write,
+        duration: Duration,
+        issue_ticket: impl FnOnce() -> Ticket,
+    ) -> Ticket {
+        let now = Instant::now();
+        let held = self.0.iter().find(|(_, lease)| lease.write_id == write.write_id);
+        let ticket = held.map_or_else(issue_ticket, |(ticket, _)| *ticket);
+        let lease = self.0.entry(ticket).or_insert_with(|| Lease {
+            write_id: write.write_id.clone(),
+            job: write.job,
+            started_at: now,
+            deadline: now,
+            is_in_use: false,
+            waiting_units: 0,
+        });
+        let elapsed = now - lease.started_at;
+        lease.deadline =
+            lease.started_at + elapsed.saturating_add(duration).min(MAX_LEASE_DURATION);
+        ticket
+    }
+
+    /// Counts a request of `units` that waits for `holder`. Returns false if it must be refused.
+    pub(super) fn admit_waiter(&mut self, holder: Ticket, units: usize) -> bool {
+        let Some(lease) = self.0.get_mut(&holder) else { return true };
+        let has_room = lease.waiting_units < MAX_WAITING_UNITS;
+        lease.waiting_units += units;
+        has_room
+    }
+
+    /// Makes the lease of `job`, which has ended, expire at once.
+    pub(super) fn expire_job_lease(&mut self, job: JobId) {
+        for lease in self.0.values_mut().filter(|lease| lease.job == Some(job)) {
+            lease.deadline = lease.started_at;
+        }
+    }
+
+    /// Removes the next lease that expires, at its deadline. Returns `None` at once if none can.
+    pub(super) async fn wait_for_expiry(&mut self) -> Option<Ticket> {
+        let idle = self.0.iter().filter(|(_, lease)| !lease.is_in_use);
+        let (deadline, ticket) = idle.map(|(ticket, lease)| (lease.deadline, *ticket)).min()?;
+        tokio::time::sleep_until(deadline).await;
+        self.0.remove(&ticket);
+        Some(ticket)
+    }
+}

@@ -41,6 +41,7 @@ mod page;
 mod payload;
 pub mod query;
 mod read;
+mod rebase;
 mod response_memory;
 mod roles;
 pub mod stream;

@@ -10,6 +10,7 @@ use zograph_commit::{
 
 use crate::{
     CommitKind, Metadata, branches, counts::attach_counts, history::CommitDetails, load, query,
+    rebase,
 };
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
@@ -21,6 +22,7 @@ pub(crate) enum PayloadKind {
     Branches = 4,
     /// The length and the encoding of metadata, then a payload of another kind.
     WithMetadata = 5,
+    Lease = 6,
 }
 
 /// Precedes the kind of a payload that a job or a fork has prepared. Such layouts are not
@@ -28,8 +30,8 @@ pub(crate) enum PayloadKind {
 const PLAN_LAYOUT: u8 = 10;
 
 impl PayloadKind {
-    const ALL: [Self; 5] =
-        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::WithMetadata];
+    const ALL: [Self; 6] =
+        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::WithMetadata, Self::Lease];
 
     fn find(payload: &[u8]) -> Option<Self> {
         Self::ALL.into_iter().find(|kind| payload.first() == Some(&(*kind as u8)))
@@ -95,6 +97,9 @@ impl Evaluator for PayloadEvaluator {
             }
             Some(PayloadKind::Branches) if is_plan => {
                 Box::pin(branches::evaluate(payload.slice(1..), transaction)).await?
+            }
+            Some(PayloadKind::Lease) if is_plan => {
+                rebase::evaluate_lease(&payload[1..], transaction)?
             }
             _ => {
                 let message = "the committer runs a release that does not know this kind of write";

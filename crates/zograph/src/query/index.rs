@@ -5,29 +5,29 @@
 //! index with its runs and applies the last few changes, so no version has a partial index, and a
 //! crash leaves only files for the collector.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Job, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, IndexSchema, Schema, TableSchema, check_expected_version};
 use zograph_query::{IndexDefinition, QueryOutput};
 use zograph_store::boxed_future;
-use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
+use zograph_table::{Cell, Entry, KeyRange, Run, ScanOptions, TombstonePolicy};
 
 use super::QueryPayload;
-use super::changed_rows::{
-    FIRST_MAX_CHANGE_COUNT, compute_max_change_bytes, measure_cells, measure_entry, read_cells,
-    read_changes, split_changes,
-};
-use crate::WriteResponse;
+use super::changed_rows::{measure_cells, read_cells, split_changes};
 use crate::payload::PayloadKind;
+use crate::rebase::{
+    ChangeSet, ConcurrentChanges, ConflictKeyBuilder, Rebase, RebasePolicy, measure_entry,
+};
 use crate::write::{WriteJob, WriteOptions};
+use crate::{Database, WriteResponse};
 
 /// The entries that are sorted in memory for one run.
 const SORT_BUFFER_BYTES: usize = 64 << 20;
 const PAGE_ROWS: usize = 1_024;
-const MAX_CATCH_UP_ROUNDS: usize = 32;
 const MERGE_PARALLELISM: usize = 4;
 
 /// An index key, and whether the entry is added or removed.
@@ -40,14 +40,8 @@ pub(super) struct BuiltIndex {
     expected_version: Option<u64>,
     /// The table as the job saw it, with the new index last.
     table: TableSchema,
-    /// The version at which the entries are exact; `None` before the first run.
-    version: Option<u64>,
     /// The entries, newest run first.
     entry_runs: Vec<Run>,
-    /// The table's rows at `version`, from which the entries of changed rows are recomputed.
-    row_runs: Vec<Run>,
-    /// The changed rows that the publishing commit may handle.
-    max_change_count: usize,
 }
 
 fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
@@ -60,27 +54,12 @@ fn create_conflict_error(definition: &IndexDefinition, cause: &str) -> Error {
     )
 }
 
-/// Creates the error after which the job runs another round.
-fn create_behind_error(definition: &IndexDefinition) -> Error {
-    create_conflict_error(definition, "changes faster than the build catches up")
-        .with_new_plan_request()
-}
-
 impl BuiltIndex {
     fn get_index(&self) -> Result<&IndexSchema> {
         Ok(&self.table.indexes[self.table.get_index_position(&self.definition.name)?])
     }
 
-    /// Returns whether `snapshot` may lack the tombstone of a row that has entries, because a
-    /// compaction has dropped it or a commit has replaced the table's rows.
-    fn has_lost_tombstones(&self, snapshot: &Snapshot) -> bool {
-        let purged_version = snapshot.get_purged_version(self.table.get_primary_tree());
-        self.version.is_some_and(|version| purged_version > version)
-    }
-
-    /// Starts a scan of the rows that `snapshot` has changed since the entries were exact.
-    fn scan_changes(&self, snapshot: &Snapshot, schema: &Schema) -> Result<Scanner> {
-        let tree = self.table.get_primary_tree();
+    fn check_columns(&self, schema: &Schema) -> Result<()> {
         let describe_column = |table: &TableSchema, id| {
             table.find_column_by_id(id).map(|position| {
                 (table.columns[position].column_type, table.columns[position].default.clone())
@@ -95,42 +74,27 @@ impl BuiltIndex {
             let cause = "was dropped or altered during the build";
             return Err(create_conflict_error(&self.definition, cause));
         }
-        if self.has_lost_tombstones(snapshot) {
-            return Err(create_behind_error(&self.definition));
-        }
-        let options = ScanOptions {
-            include_tombstones: self.version.is_some(),
-            changed_after: self.version,
-            bypass_cache: self.version.is_none(),
-            limit_hint: None,
-            ..ScanOptions::default()
-        };
-        Ok(snapshot.scan(tree, KeyRange::all(), options))
+        Ok(())
     }
 
-    /// Appends the entry changes that the changed `rows` cause. Fails if the previous values of those
-    /// exceed `max_bytes`.
+    /// Lists the entry changes that `rows`, a page of `changes`, cause.
     async fn list_entry_changes(
         &self,
-        transaction: &Transaction,
+        changes: &ConcurrentChanges,
         rows: &[Entry],
-        max_bytes: usize,
-        changes: &mut Vec<EntryChange>,
-    ) -> Result<()> {
-        let layers: Vec<_> = self.row_runs.iter().cloned().map(Layer::Run).collect();
-        let mut byte_count = 0;
-        for batch in split_changes(rows, &layers, transaction.snapshot().tables()).await? {
-            let cells = read_cells(batch, &layers, transaction).await?;
-            byte_count += measure_cells(&cells);
-            if byte_count > max_bytes {
-                return Err(create_behind_error(&self.definition));
-            }
+        transaction: &Transaction,
+    ) -> Result<Vec<EntryChange>> {
+        let (base, mut entries) = (changes.get_base()?, Vec::new());
+        let layers = base.get_layers(self.table.get_primary_tree());
+        for batch in split_changes(rows, layers, base.tables()).await? {
+            let cells = read_cells(batch, layers, base.version(), transaction).await?;
+            changes.count_rows(0, measure_cells(&cells))?;
             for (row, previous) in batch.iter().zip(cells) {
                 transaction.yield_if_due(1).await;
-                self.add_entry_changes(row, previous, changes)?;
+                self.add_entry_changes(row, previous, &mut entries)?;
             }
         }
-        Ok(())
+        Ok(entries)
     }
 
     fn add_entry_changes(
@@ -148,106 +112,140 @@ impl BuiltIndex {
             ),
             None => Ok(None),
         };
-        let (old_entry, new_entry) = (
-            encode_entry(previous.and_then(|cell| cell.value).as_ref())?,
-            encode_entry(row.value.as_ref())?,
-        );
+        let old_entry = encode_entry(previous.and_then(|cell| cell.value).as_ref())?;
+        let new_entry = encode_entry(row.value.as_ref())?;
         if old_entry != new_entry {
-            changes.extend(
-                old_entry
-                    .map(|key| (key, false))
-                    .into_iter()
-                    .chain(new_entry.map(|key| (key, true))),
-            );
+            changes.extend(old_entry.map(|key| (key, false)));
+            changes.extend(new_entry.map(|key| (key, true)));
         }
-        Ok(())
-    }
-
-    /// Makes the entries exact at `snapshot`, from a full scan if its changes cannot be listed.
-    async fn update_entries(&mut self, job: &Job, snapshot: &Snapshot) -> Result<()> {
-        if self.has_lost_tombstones(snapshot) {
-            (self.version, self.entry_runs, self.row_runs) = Default::default();
-        }
-        let mut scanner = self.scan_changes(snapshot, &*Schema::read_snapshot(snapshot).await?)?;
-        let (mut runs, mut changes, mut byte_count, mut row_count) = (Vec::new(), Vec::new(), 0, 0);
-        let transaction = Transaction::read_only(snapshot.clone());
-        loop {
-            let (rows, first_new) = (scanner.next_batch(PAGE_ROWS).await?, changes.len());
-            self.list_entry_changes(&transaction, &rows, usize::MAX, &mut changes).await?;
-            byte_count += changes[first_new..].iter().map(|(key, _)| key.len() + 96).sum::<usize>();
-            row_count += rows.len();
-            job.set_progress(
-                if self.version.is_none() { "scanning" } else { "catching up" },
-                row_count as u64,
-                None,
-            );
-            if rows.is_empty() || byte_count > SORT_BUFFER_BYTES {
-                runs.extend(write_run(job, std::mem::take(&mut changes)).await?);
-                byte_count = 0;
-            }
-            if rows.is_empty() {
-                break;
-            }
-            tokio::task::yield_now().await;
-        }
-        if runs.len() > 1 {
-            job.set_progress("merging", 0, None);
-            let merging = snapshot.tables().merge_runs(
-                job.namer(),
-                &runs,
-                KeyRange::all(),
-                TombstonePolicy::Keep,
-                MERGE_PARALLELISM,
-            );
-            runs = merging.await?.into_iter().collect();
-        }
-        self.entry_runs.splice(0..0, runs);
-        let tree = self.table.get_primary_tree();
-        let mut trees: BTreeMap<_, _> =
-            snapshot.flush_to_runs(job.namer(), |other| other == tree).await?;
-        (self.version, self.row_runs) =
-            (Some(snapshot.version()), trees.remove(&tree).unwrap_or_default());
         Ok(())
     }
 
     /// Adds the index in the committer's transaction.
-    pub(super) async fn publish_index(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
+    #[boxed_future]
+    pub(super) async fn publish_index(
+        &self,
+        changes: &ConcurrentChanges,
+        graph: &mut Graph<'_>,
+    ) -> Result<QueryOutput> {
         check_expected_version(self.expected_version, graph.transaction())?;
         let IndexDefinition { table, name, columns, .. } = &self.definition;
         if self.definition.is_present(graph.schema())? {
             return Ok(self.definition.create_output(false));
         }
-        graph.transaction().watch_tree(self.table.get_primary_tree());
-        let snapshot = graph.transaction().snapshot().clone();
-        let mut scanner = self.scan_changes(&snapshot, graph.schema())?;
-        let (rows, is_complete) =
-            read_changes(&mut scanner, self.max_change_count, graph.transaction()).await?;
-        let _memory = graph.transaction().hold_memory(rows.iter().map(measure_entry).sum())?;
-        if !is_complete {
-            return Err(create_behind_error(&self.definition));
-        }
+        self.check_columns(graph.schema())?;
+        let mut scanner = changes.scan_tree(graph.transaction(), self.table.get_primary_tree())?;
         let index = graph.add_index(table, name, columns)?;
         if index.columns != self.get_index()?.columns {
-            return Err(create_conflict_error(
-                &self.definition,
-                "had a column renamed during the build",
-            ));
+            let cause = "had a column renamed during the build";
+            return Err(create_conflict_error(&self.definition, cause));
         }
-        let mut changes = Vec::new();
-        let max_bytes = compute_max_change_bytes(snapshot.tables());
-        self.list_entry_changes(graph.transaction(), &rows, max_bytes, &mut changes).await?;
         let transaction = graph.transaction_mut();
         transaction.replace_tree(index.tree, self.entry_runs.clone());
-        for (key, is_added) in changes {
-            transaction.yield_if_due(0).await;
-            if is_added {
-                transaction.put(index.tree, key, Bytes::new())
-            } else {
-                transaction.delete(index.tree, key)
+        while let Some(rows) = scanner.read_page(transaction).await? {
+            let _memory = transaction.hold_memory(rows.iter().map(measure_entry).sum())?;
+            for (key, is_added) in self.list_entry_changes(changes, &rows, transaction).await? {
+                transaction.yield_if_due(0).await;
+                transaction.write_entry(index.tree, key, is_added.then(Bytes::new), None);
             }
         }
         graph.mark_index_ready(table, name)?;
         Ok(self.definition.create_output(true))
+    }
+}
+
+/// An index in its job.
+struct IndexBuild<'a> {
+    job: &'a Job,
+    index: BuiltIndex,
+    /// The entry changes of the current pass over the table, and their memory.
+    buffer: Vec<EntryChange>,
+    buffered_bytes: usize,
+    /// The earlier buffers of that pass.
+    runs: Vec<Run>,
+}
+
+impl IndexBuild<'_> {
+    /// Replaces the entries by those of `snapshot`.
+    async fn scan_table(&mut self, snapshot: &Snapshot) -> Result<()> {
+        self.index.entry_runs.clear();
+        let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
+        let mut scanner =
+            snapshot.scan(self.index.table.get_primary_tree(), KeyRange::all(), options);
+        let mut row_count = 0;
+        while let rows = scanner.next_batch(PAGE_ROWS).await?
+            && !rows.is_empty()
+        {
+            let mut entries = Vec::with_capacity(rows.len());
+            rows.iter()
+                .try_for_each(|row| self.index.add_entry_changes(row, None, &mut entries))?;
+            self.add_entries(entries).await?;
+            row_count += rows.len() as u64;
+            self.job.set_progress("scanning", row_count, None);
+            tokio::task::yield_now().await;
+        }
+        self.finish_pass().await
+    }
+
+    async fn add_entries(&mut self, entries: Vec<EntryChange>) -> Result<()> {
+        self.buffered_bytes += entries.iter().map(|(key, _)| key.len() + 96).sum::<usize>();
+        self.buffer.extend(entries);
+        if self.buffered_bytes > SORT_BUFFER_BYTES { self.write_buffer().await } else { Ok(()) }
+    }
+
+    async fn write_buffer(&mut self) -> Result<()> {
+        self.buffered_bytes = 0;
+        self.runs.extend(write_run(self.job, std::mem::take(&mut self.buffer)).await?);
+        Ok(())
+    }
+
+    /// Adds the entry changes of the pass as one run.
+    async fn finish_pass(&mut self) -> Result<()> {
+        self.write_buffer().await?;
+        let (job, mut runs) = (self.job, std::mem::take(&mut self.runs));
+        if runs.len() > 1 {
+            job.set_progress("merging", 0, None);
+            let (tables, tombstones) = (job.base().tables(), TombstonePolicy::Keep);
+            let merging = tables.merge_runs(
+                job.namer(),
+                &runs,
+                KeyRange::all(),
+                tombstones,
+                MERGE_PARALLELISM,
+            );
+            runs = merging.await?.into_iter().collect();
+        }
+        self.index.entry_runs.splice(0..0, runs);
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl RebasePolicy for IndexBuild<'_> {
+    fn add_conflict_keys(&self, _schema: &Schema, keys: &mut ConflictKeyBuilder) {
+        keys.add_whole_tree(self.index.table.get_primary_tree());
+    }
+
+    async fn resolve_changes(&mut self, changes: &Arc<ConcurrentChanges>) -> Result<()> {
+        self.index.check_columns(&*Schema::read_snapshot(&changes.latest).await?)?;
+        let tree = self.index.table.get_primary_tree();
+        if changes.has_lost_tombstones(tree) {
+            // This is cheaper than comparing every row with its earlier value.
+            return self.scan_table(&changes.latest).await;
+        }
+        let transaction = Transaction::read_only(changes.latest.clone());
+        let mut scanner = changes.scan_tree(&transaction, tree)?;
+        while let Some(rows) = scanner.read_page(&transaction).await? {
+            let entries = self.index.list_entry_changes(changes, &rows, &transaction).await?;
+            self.add_entries(entries).await?;
+            self.job.set_progress("catching up", changes.get_row_count() as u64, None);
+        }
+        self.finish_pass().await
+    }
+
+    fn encode_payload(&self, change_set: ChangeSet) -> Bytes {
+        PayloadKind::Query
+            .encode_plan(&QueryPayload::Index(change_set, Box::new(self.index.clone())))
     }
 }
 
@@ -268,6 +266,7 @@ async fn write_run(job: &Job, mut changes: Vec<EntryChange>) -> Result<Option<Ru
 /// Builds and publishes the index of the statement whose payload is `statement_payload`.
 #[boxed_future]
 pub(super) async fn run_index_job(
+    database: &Database,
     job: &WriteJob,
     definition: IndexDefinition,
     expected_version: Option<u64>,
@@ -287,28 +286,11 @@ pub(super) async fn run_index_job(
     }
     graph.add_index(&definition.table, &definition.name, &definition.columns)?;
     let table = TableSchema::clone(graph.schema().get_table(&definition.table)?);
-    let mut index = BuiltIndex {
-        definition,
-        expected_version,
-        table,
-        version: None,
-        entry_runs: Vec::new(),
-        row_runs: Vec::new(),
-        max_change_count: FIRST_MAX_CHANGE_COUNT,
-    };
-    let mut snapshot = job.base().clone();
-    for round in 0..MAX_CATCH_UP_ROUNDS {
-        job.prepare_write(index.update_entries(job, &snapshot)).await?;
-        let payload = PayloadKind::Query.encode_plan(&QueryPayload::Index(Box::new(index.clone())));
-        match job.publish_write(&options, payload).await.map_err(Error::from) {
-            Err(error) if error.needs_new_plan() => {}
-            outcome => return outcome,
-        }
-        // The first commit has the changes of the whole scan, so its failure shows no trend.
-        if round > 0 {
-            index.max_change_count = index.max_change_count.saturating_mul(2);
-        }
-        snapshot = job.branch().get_exact_snapshot(None).await?;
-    }
-    Err(create_conflict_error(&index.definition, "changes faster than the build catches up"))
+    let index = BuiltIndex { definition, expected_version, table, entry_runs: Vec::new() };
+    let mut build =
+        IndexBuild { job, index, buffer: Vec::new(), buffered_bytes: 0, runs: Vec::new() };
+    job.prepare_write(build.scan_table(job.base())).await?;
+    Rebase::new(database, options)
+        .rebase_change_set(Some(job), job.base().clone(), &mut build)
+        .await
 }

@@ -83,13 +83,14 @@ impl Database {
         let Some(job) = self.open_write_job(&options.branch, request).await? else {
             return Ok(self.submit_write(options, payload).await?);
         };
-        let (job_id, job, node) = (job.format_id(), Arc::new(job), self.node().clone());
+        let (job_id, job, database) = (job.format_id(), Arc::new(job), self.clone());
         let run = async move {
             let outcome = match kind {
                 JobKind::Index(definition, expected_version) => {
-                    run_index_job(&job, definition, expected_version, options, payload).await
+                    run_index_job(&database, &job, definition, expected_version, options, payload)
+                        .await
                 }
-                JobKind::Update => run_update_job(&job, options, payload, &node).await,
+                JobKind::Update => run_update_job(&database, &job, options, payload).await,
             };
             match outcome {
                 Ok(receipt) => Ok(receipt),

@@ -17,12 +17,13 @@ use super::{ENGINE, StoredResult, convert_output, index, reject_request};
 use crate::CommitKind;
 use crate::history::CommitDetails;
 use crate::payload::{PayloadKind, decode_payload};
+use crate::rebase::ChangeSet;
 
 /// Stored digests depend on the order of the variants and fields.
 #[derive(Serialize, Deserialize)]
 pub(super) enum QueryPayload<'a> {
     Statement(#[serde(borrow)] WriteStatement<'a>),
-    Index(Box<index::BuiltIndex>),
+    Index(ChangeSet, Box<index::BuiltIndex>),
     /// Only for a request with types, so that the others keep their digests and older committers
     /// can decode them.
     TypedStatement {
@@ -30,7 +31,7 @@ pub(super) enum QueryPayload<'a> {
         types_json: &'a str,
         typed_results: bool,
     },
-    Update(Box<PreparedUpdate>),
+    Update(ChangeSet, Box<PreparedUpdate>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,8 +157,13 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             let request = decode_statement(&payload)?;
             (request.execute_statement(&mut graph).await?, request.typed_results)
         }
-        QueryPayload::Index(index) => (Box::pin(index.publish_index(&mut graph)).await?, false),
-        QueryPayload::Update(update) => return Box::pin(update.publish(transaction)).await,
+        QueryPayload::Index(change_set, index) => {
+            let changes = change_set.open_changes(graph.transaction());
+            (index.publish_index(&changes, &mut graph).await?, false)
+        }
+        QueryPayload::Update(change_set, update) => {
+            return update.publish(&change_set.open_changes(transaction), transaction).await;
+        }
     };
     let result = convert_output(output, typed_results);
     let tables = graph.finish().await?;

@@ -11,42 +11,35 @@ mod validation;
 
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Node, NodeOptions, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, NodeOptions, Result, Snapshot, Transaction};
 use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableId, check_expected_version};
 use zograph_query::{Environment, Limits};
-use zograph_store::boxed_future;
+use zograph_store::{Runtime, boxed_future};
 use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
-use super::changed_rows::FIRST_MAX_CHANGE_COUNT;
 use super::payload::{QueryPayload, decode_statement, encode_result};
 use super::{ENGINE, convert_output};
 use crate::counts::prepend_counts;
 use crate::history::CommitDetails;
 use crate::payload::PayloadKind;
+use crate::rebase::{
+    Bounds, ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyRule, Rebase, RebasePolicy,
+    WriteKind,
+};
 use crate::write::{WriteJob, WriteOptions};
-use crate::{CommitKind, RowCounts, WriteResponse};
-
-/// The runs of the statement, each of which a concurrent commit can invalidate.
-const MAX_ROUND_COUNT: usize = 3;
-/// The commits that a job tries for one run of the statement. It catches up between them.
-const MAX_COMMIT_COUNT: usize = 8;
-/// The changed rows that the last of those commits handle.
-const MAX_CHANGE_COUNT: usize = 100_000;
+use crate::{CommitKind, Database, RowCounts, WriteResponse};
 
 /// A job stores its writes when they reach this many times the size of the largest logged commit.
 const BUFFERED_COMMIT_COUNT: usize = 4;
-
-/// The keys from the first up to the second, if there is one.
-type Bounds = (Bytes, Option<Bytes>);
 
 /// The effects of a statement at one version.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct PreparedUpdate {
     /// The payload of the statement, without its first byte.
     statement: Bytes,
-    version: u64,
     start_time_ms: u64,
     /// Oldest first.
     runs: Vec<(TreeId, Run)>,
@@ -65,11 +58,18 @@ pub(super) struct PreparedUpdate {
     /// Commits have changed edges or owned rows that the job has read. It catches up on all changes
     /// of their tables.
     has_changed_dependents: bool,
-    /// The changed rows that the commit may handle.
-    max_change_count: usize,
 }
 
-/// Creates the error after which the job runs another round.
+/// An update in its job.
+struct UpdateJob {
+    update: PreparedUpdate,
+    job: Arc<WriteJob>,
+    /// Its threads serve neither requests nor small commits.
+    runtime: Runtime,
+    max_buffered_bytes: usize,
+}
+
+/// Creates the error after which the job catches up, or else runs the statement again.
 fn create_conflict_error(schema: &Schema, tree: TreeId) -> Error {
     let table = schema.list_tables().iter().find(|table| table.list_trees().contains(&tree));
     let subject = table.map_or("the schema".to_owned(), |table| format!("table {:?}", table.name));
@@ -96,7 +96,7 @@ impl PreparedUpdate {
         max_buffered_bytes: usize,
     ) -> Result<Self> {
         let request = decode_statement(&statement)?;
-        let (tables, version) = (snapshot.tables().clone(), snapshot.version());
+        let tables = snapshot.tables().clone();
         let runtime = tables.store().runtime();
         let mut spill = Spill::create(&tables, job.namer().clone(), max_buffered_bytes)?;
         let mut transaction = Transaction::new(snapshot);
@@ -128,12 +128,10 @@ impl PreparedUpdate {
             reads: Vec::new(),
             counts: RowCounts::default(),
             statement,
-            version,
             start_time_ms,
             table_names,
             exact_reads: Vec::new(),
             has_changed_dependents: false,
-            max_change_count: FIRST_MAX_CHANGE_COUNT,
         };
         update.add_reads(&job, writes.reads, &schema).await?;
         for table in schema.list_tables() {
@@ -156,9 +154,7 @@ impl PreparedUpdate {
     /// Lists the trees whose changed rows the job catches up on, so that its reads of them need no
     /// validation.
     fn list_caught_up_trees(&self, schema: &Schema) -> Vec<TreeId> {
-        let table = self.row_local_table.and_then(|id| schema.find_table_by_id(id));
-        let steps = table.map(|table| self.list_steps(table, schema)).unwrap_or_default();
-        let trees = steps.into_iter().flat_map(|(_, table)| table.list_trees());
+        let trees = self.list_steps(schema).into_iter().flat_map(|(_, table)| table.list_trees());
         // A marker changes only with its row.
         trees.chain([REWRITTEN_ROW_TREE]).collect()
     }
@@ -171,20 +167,22 @@ impl PreparedUpdate {
 
     /// Applies the effects in the committer's transaction, and returns the result of the write.
     #[boxed_future]
-    pub(super) async fn publish(mut self, transaction: &mut Transaction) -> Result<Bytes> {
+    pub(super) async fn publish(
+        mut self,
+        changes: &ConcurrentChanges,
+        transaction: &mut Transaction,
+    ) -> Result<Bytes> {
         let mut graph = Graph::open(transaction).await?;
         check_expected_version(
             decode_statement(&self.statement)?.expected_version,
             graph.transaction(),
         )?;
         let schema = Arc::clone(graph.schema());
-        self.validate_reads(graph.transaction(), &schema, self.max_change_count).await?;
+        self.validate_reads(changes, graph.transaction(), &schema).await?;
         for (tree, run) in &self.runs {
             graph.transaction_mut().add_run(*tree, run.clone());
         }
-        if let Some(table) = self.row_local_table.and_then(|id| schema.find_table_by_id(id)) {
-            self.catch_up_in_commit(table, &mut graph).await?;
-        }
+        self.run_steps(changes, &mut graph, None).await?;
         self.table_names.iter().for_each(|name| graph.record_table_change(name));
         let table_names = graph.finish().await?;
         CommitDetails::new(CommitKind::Commit, table_names).attach(transaction);
@@ -192,46 +190,57 @@ impl PreparedUpdate {
     }
 }
 
+#[async_trait]
+impl RebasePolicy for UpdateJob {
+    fn add_conflict_keys(&self, schema: &Schema, keys: &mut ConflictKeyBuilder) {
+        for (tree, bounds) in &self.update.reads {
+            keys.add_rule(*tree, WriteKind::Any, KeyRule::Ranges(bounds.clone()));
+        }
+        for (_, table) in self.update.list_steps(schema) {
+            keys.add_whole_tree(table.get_primary_tree());
+        }
+    }
+
+    async fn resolve_changes(&mut self, changes: &Arc<ConcurrentChanges>) -> Result<()> {
+        let (job, changes) = (Arc::clone(&self.job), Arc::clone(changes));
+        let catch_up = self.update.clone().catch_up(job, changes, self.max_buffered_bytes);
+        self.update = self.runtime.spawn(catch_up).await?;
+        Ok(())
+    }
+
+    fn encode_payload(&self, change_set: ChangeSet) -> Bytes {
+        let update = Box::new(self.update.clone());
+        PayloadKind::Query.encode_plan(&QueryPayload::Update(change_set, update))
+    }
+}
+
 /// Runs and publishes the statement whose payload is `statement_payload`.
 #[boxed_future]
 pub(super) async fn run_update_job(
+    database: &Database,
     job: &Arc<WriteJob>,
     options: WriteOptions,
     statement_payload: Bytes,
-    node: &Node,
 ) -> Result<(WriteResponse, Bytes)> {
-    let NodeOptions { max_logged_commit_bytes, thread_pools, .. } = node.options();
+    let NodeOptions { max_logged_commit_bytes, thread_pools, .. } = database.node().options();
     let max_buffered_bytes = BUFFERED_COMMIT_COUNT * max_logged_commit_bytes;
-    // Those threads serve neither requests nor small commits.
-    let runtime = thread_pools.as_ref().map_or(node.store().runtime(), |pools| &pools.evaluations);
-    let run_round = async |snapshot| {
+    let runtime = thread_pools.as_ref().map_or(database.store().runtime(), |it| &it.evaluations);
+    let (mut rebase, mut base) = (Rebase::new(database, options), job.base().clone());
+    loop {
         let (shared_job, statement) = (Arc::clone(job), statement_payload.slice(1..));
         let preparation =
-            PreparedUpdate::prepare(shared_job, snapshot, statement, max_buffered_bytes);
-        let (mut update, mut commit_count) =
-            (job.prepare_write(runtime.spawn(preparation)).await?, 0);
-        loop {
-            commit_count += 1;
-            let payload =
-                PayloadKind::Query.encode_plan(&QueryPayload::Update(Box::new(update.clone())));
-            match job.publish_write(&options, payload).await.map_err(Error::from) {
-                Err(error) if error.needs_new_plan() && commit_count < MAX_COMMIT_COUNT => {}
-                outcome => return outcome,
-            }
-            // The first commit has the changes of the whole run, so its failure shows no trend.
-            if commit_count > 1 {
-                update.max_change_count = MAX_CHANGE_COUNT.min(2 * update.max_change_count);
-            }
-            let snapshot = job.branch().get_exact_snapshot(None).await?;
-            let advance = update.advance_to(Arc::clone(job), snapshot, max_buffered_bytes);
-            update = job.prepare_write(runtime.spawn(advance)).await?;
+            PreparedUpdate::prepare(shared_job, base.clone(), statement, max_buffered_bytes);
+        let update = job.prepare_write(runtime.spawn(preparation)).await?;
+        let mut policy = UpdateJob {
+            update,
+            job: Arc::clone(job),
+            runtime: runtime.clone(),
+            max_buffered_bytes,
+        };
+        match rebase.rebase_change_set(Some(job), base, &mut policy).await {
+            Ok(receipt) => return Ok(receipt),
+            Err(error) => rebase.begin_new_plan(Some(job), error).await?,
         }
-    };
-    let mut outcome = run_round(job.base().clone()).await;
-    for _ in 1..MAX_ROUND_COUNT {
-        if outcome.as_ref().is_err_and(Error::needs_new_plan) {
-            outcome = run_round(job.branch().get_exact_snapshot(None).await?).await;
-        }
+        base = job.branch().get_exact_snapshot(None).await?;
     }
-    outcome
 }

@@ -5,23 +5,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zograph_commit::{Result, Snapshot, Transaction};
+use zograph_commit::{Result, Transaction};
 use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableSchema, run_sorted_lookups};
 use zograph_query::{Environment, Limits};
 use zograph_store::boxed_future;
 use zograph_table::{Cell, Entry};
 
 use super::dependents::{convert_limit_error, list_dependent_tables};
-use super::{Bounds, PreparedUpdate, create_conflict_error};
+use super::PreparedUpdate;
 use crate::query::ENGINE;
-use crate::query::changed_rows::{
-    compute_max_change_bytes, measure_cells, measure_entry, read_cells, read_changes, split_changes,
-};
+use crate::query::changed_rows::{measure_cells, read_cells, split_changes};
 use crate::query::payload::decode_statement;
+use crate::rebase::{ConcurrentChanges, measure_entry};
 use crate::write::WriteJob;
-
-/// The changed rows on which a job runs the statement at once.
-const PAGE_ROW_COUNT: usize = 4_096;
 
 /// One pass of a catch-up over the changed rows of one table.
 #[derive(Clone, Copy)]
@@ -42,13 +38,11 @@ pub(super) struct PreparedRow {
 }
 
 impl PreparedUpdate {
-    /// Lists the steps of a catch-up of the statement that scans `table`. The edges of an owned node
-    /// are current whenever a step restores or deletes that node.
-    pub(super) fn list_steps<'s>(
-        &self,
-        table: &'s TableSchema,
-        schema: &'s Schema,
-    ) -> Vec<(Step, &'s TableSchema)> {
+    /// Lists the steps of a catch-up, of which only a row-local statement has any. The edges of an
+    /// owned node are current whenever a step restores or deletes that node.
+    pub(super) fn list_steps<'s>(&self, schema: &'s Schema) -> Vec<(Step, &'s TableSchema)> {
+        let table = self.row_local_table.and_then(|id| schema.find_table_by_id(id));
+        let Some(table) = table.map(|table| &**table) else { return Vec::new() };
         let mut steps = vec![(Step::RunStatement, table)];
         if self.has_changed_dependents {
             for dependent in list_dependent_tables(schema, table) {
@@ -59,98 +53,66 @@ impl PreparedUpdate {
         steps
     }
 
-    /// Makes the effects those of the statement at `snapshot`, or fails with a conflict.
+    /// Makes the effects those of the statement after `changes`, or fails with a conflict.
     #[boxed_future]
-    pub(super) async fn advance_to(
+    pub(super) async fn catch_up(
         mut self,
         job: Arc<WriteJob>,
-        snapshot: Snapshot,
+        changes: Arc<ConcurrentChanges>,
         max_buffered_bytes: usize,
     ) -> Result<Self> {
-        let mut transaction = Transaction::new(snapshot.clone());
-        let graph = Graph::open(&mut transaction).await?;
+        let mut transaction = Transaction::new(changes.latest.clone());
+        let mut graph = Graph::open(&mut transaction).await?;
         let schema = Arc::clone(graph.schema());
-        match self.validate_reads(graph.transaction(), &schema, usize::MAX).await {
+        match self.validate_reads(&changes, graph.transaction(), &schema).await {
             Err(error) if error.needs_new_plan() && self.row_local_table.is_some() => {
                 self.has_changed_dependents = true;
-                self.validate_reads(graph.transaction(), &schema, usize::MAX).await?;
+                self.validate_reads(&changes, graph.transaction(), &schema).await?;
             }
             result => result?,
         }
         // `self.reads` has these already.
         graph.transaction().take_read_ranges(1);
-        if let Some(table) = self.row_local_table.and_then(|id| schema.find_table_by_id(id)) {
-            let spill = Spill::create(snapshot.tables(), job.namer().clone(), max_buffered_bytes)?;
-            self.catch_up_in_job(&job, table, graph, spill).await?;
+        if self.row_local_table.is_some() {
+            job.set_progress("catching up", 0, None);
+            let mut spill =
+                Spill::create(changes.latest.tables(), job.namer().clone(), max_buffered_bytes)?;
+            spill.add_earlier_runs(&mut graph, &self.runs);
+            self.run_steps(&changes, &mut graph, Some(&mut spill)).await?;
+            let (writes, table_names) = spill.finish(graph).await?;
+            self.runs = writes.runs;
+            self.table_names.extend(table_names);
+            self.add_reads(&job, writes.reads, &schema).await?;
         }
-        Ok(Self { version: snapshot.version(), ..self })
+        Ok(self)
     }
 
-    async fn catch_up_in_job(
+    /// Runs each step on the rows that `changes` has for its table. Only a job has a `spill`.
+    #[boxed_future]
+    pub(super) async fn run_steps(
         &mut self,
-        job: &WriteJob,
-        table: &TableSchema,
-        mut graph: Graph<'_>,
-        mut spill: Spill,
-    ) -> Result<()> {
-        let (schema, tables, mut row_count) = (Arc::clone(graph.schema()), job.base().tables(), 0);
-        spill.add_earlier_runs(&mut graph, &self.runs);
-        for (step, table) in self.list_steps(table, &schema) {
-            let tree = table.get_primary_tree();
-            let (whole_tree, layers) = ((tree, &[Bounds::default()][..]), self.list_layers(tree));
-            let mut scanner = self.scan_changes(graph.transaction(), &schema, whole_tree)?;
-            while let Some(remainder) = &mut scanner {
-                let (changes, is_last) =
-                    read_changes(remainder, PAGE_ROW_COUNT, graph.transaction()).await?;
-                scanner.take_if(|_| is_last);
-                for batch in split_changes(&changes, &layers, tables).await? {
-                    let cells = read_cells(batch, &layers, graph.transaction()).await?;
-                    let seed = tables.store().runtime().generate_u64();
-                    self.run_step((step, table), batch, cells, &mut graph, seed).await?;
-                    spill.store_if_full(&mut graph).await?;
-                    spill.collect_reads(graph.transaction());
-                    tokio::task::yield_now().await;
-                }
-                row_count += changes.len() as u64;
-                job.set_progress("catching up", row_count, None);
-            }
-        }
-        let (writes, table_names) = spill.finish(graph).await?;
-        self.runs = writes.runs;
-        self.table_names.extend(table_names);
-        self.add_reads(job, writes.reads, &schema).await
-    }
-
-    /// Catches up in the committer's transaction, or fails with a conflict if too much has changed.
-    pub(super) async fn catch_up_in_commit(
-        &mut self,
-        table: &TableSchema,
+        changes: &ConcurrentChanges,
         graph: &mut Graph<'_>,
+        mut spill: Option<&mut Spill>,
     ) -> Result<()> {
-        let schema = Arc::clone(graph.schema());
-        for (step, table) in self.list_steps(table, &schema) {
-            let (tree, transaction) = (table.get_primary_tree(), graph.transaction());
-            let whole_tree = (tree, &[Bounds::default()][..]);
-            let Some(mut scanner) = self.scan_changes(transaction, &schema, whole_tree)? else {
-                continue;
-            };
-            let (changes, is_complete) =
-                read_changes(&mut scanner, self.max_change_count, transaction).await?;
-            if !is_complete {
-                return Err(create_conflict_error(&schema, tree));
-            }
-            let _memory =
-                transaction.hold_memory(4 * changes.iter().map(measure_entry).sum::<usize>())?;
-            let (layers, tables) =
-                (self.list_layers(tree), transaction.snapshot().tables().clone());
-            let (seed, mut cell_bytes) = (transaction.get_seed(), 0);
-            for (index, batch) in (0..).zip(split_changes(&changes, &layers, &tables).await?) {
-                let cells = read_cells(batch, &layers, graph.transaction()).await?;
-                cell_bytes += measure_cells(&cells);
-                if cell_bytes > compute_max_change_bytes(&tables) {
-                    return Err(create_conflict_error(&schema, tree));
+        let (schema, tables) = (Arc::clone(graph.schema()), changes.latest.tables());
+        for (step, table) in self.list_steps(&schema) {
+            let layers = self.list_layers(table.get_primary_tree());
+            let mut scanner = changes.scan_tree(graph.transaction(), table.get_primary_tree())?;
+            while let Some(rows) = scanner.read_page(graph.transaction()).await? {
+                let byte_count: usize = rows.iter().map(measure_entry).sum();
+                let _memory = graph.transaction().hold_memory(4 * byte_count)?;
+                for batch in split_changes(&rows, &layers, tables).await? {
+                    let cells = read_cells(batch, &layers, u64::MAX, graph.transaction()).await?;
+                    changes.count_rows(0, measure_cells(&cells))?;
+                    let seed = tables.store().runtime().generate_u64();
+                    self.run_step((step, table), batch, cells, graph, seed).await?;
+                    if let Some(spill) = &mut spill {
+                        spill.store_if_full(graph).await?;
+                        spill.collect_reads(graph.transaction());
+                        tokio::task::yield_now().await;
+                    }
                 }
-                self.run_step((step, table), batch, cells, graph, seed.wrapping_add(index)).await?;
             }
         }
         Ok(())

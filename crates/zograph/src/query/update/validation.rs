@@ -3,21 +3,19 @@
 //! A commit can name and watch only a few ranges of a tree, which then cover keys that were not read.
 //! So the exact ranges are stored as a run, in which each change within the wider ones is looked up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::{Job, Result, Snapshot, Transaction};
 use zograph_graph::{Schema, run_concurrently};
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, Layer, Run, ScanOptions, Scanner, TreeId};
+use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
 
-use super::{Bounds, PreparedUpdate, create_conflict_error};
-use crate::query::changed_rows::read_changes;
+use super::{PreparedUpdate, create_conflict_error};
+use crate::rebase::{ConcurrentChanges, is_in_bounds};
 
 /// The ranges of one tree in the payload of the commit.
 const MAX_BOUNDS_COUNT: usize = 256;
-/// The changes that are looked up together.
-const PAGE_ROW_COUNT: usize = 1_024;
 
 /// Returns the key, in a run of ranges, of the range that ends at `end`. Its value is its start.
 fn encode_end(end: Option<&Bytes>) -> Vec<u8> {
@@ -40,11 +38,6 @@ async fn is_in_ranges(snapshot: &Snapshot, layers: &[Layer], key: &Bytes) -> Res
     let options = ScanOptions { limit_hint: Some(1), ..ScanOptions::default() };
     let range = snapshot.tables().scan(layers, ends, u64::MAX, options).next().await?;
     Ok(range.is_some_and(|range| range.value.unwrap_or_default() <= key))
-}
-
-fn is_in_bounds(bounds: &[Bounds], key: &Bytes) -> bool {
-    let preceding = &bounds[..bounds.partition_point(|(start, _)| start <= key)];
-    preceding.last().is_some_and(|(_, end)| end.as_ref().is_none_or(|end| key < end))
 }
 
 impl PreparedUpdate {
@@ -70,63 +63,33 @@ impl PreparedUpdate {
         Ok(())
     }
 
-    /// Makes `transaction` depend on `bounds` of `tree`, and starts a scan of the entries there that
-    /// have changed since `self.version`, if there can be any. Fails if deletions may have left no
-    /// trace.
-    pub(super) fn scan_changes(
-        &self,
-        transaction: &Transaction,
-        schema: &Schema,
-        (tree, bounds): (TreeId, &[Bounds]),
-    ) -> Result<Option<Scanner>> {
-        for (start, end) in bounds.iter().cloned() {
-            transaction.watch_range(tree, KeyRange { start, end });
-        }
-        let (Some((start, _)), Some((_, end))) = (bounds.first().cloned(), bounds.last().cloned())
-        else {
-            return Ok(None);
-        };
-        let snapshot = transaction.snapshot();
-        if snapshot.get_tree_version(tree) <= self.version {
-            return Ok(None);
-        } else if snapshot.get_purged_version(tree) > self.version {
-            return Err(create_conflict_error(schema, tree));
-        }
-        let changed_after = Some(self.version);
-        let options = ScanOptions { include_tombstones: true, changed_after, ..<_>::default() };
-        Ok(Some(snapshot.scan(tree, KeyRange { start, end }, options)))
-    }
-
-    /// Fails if a read has changed, or if more than `max_lookup_count` changes are near the reads.
+    /// Fails if one of `changes` affects a read, which include that of the schema.
     #[boxed_future]
     pub(super) async fn validate_reads(
         &self,
+        changes: &ConcurrentChanges,
         transaction: &Transaction,
         schema: &Schema,
-        max_lookup_count: usize,
     ) -> Result<()> {
-        let (mut lookup_count, ignored_trees) = (0, self.list_caught_up_trees(schema));
-        // The reads include that of the schema.
-        for ((tree, bounds), run) in self.reads.iter().zip(&self.exact_reads) {
-            if ignored_trees.contains(tree) {
-                continue;
+        let ignored_trees = self.list_caught_up_trees(schema);
+        let trees = self.reads.iter().map(|(tree, _)| *tree);
+        for tree in BTreeSet::from_iter(trees.filter(|tree| !ignored_trees.contains(tree))) {
+            if changes.has_lost_tombstones(tree) {
+                return Err(create_conflict_error(schema, tree));
             }
-            let layers = Vec::from_iter(run.clone().map(Layer::Run));
-            let mut scanner = self.scan_changes(transaction, schema, (*tree, bounds))?;
-            while let Some(remainder) = &mut scanner {
-                let (mut changes, is_last) =
-                    read_changes(remainder, PAGE_ROW_COUNT, transaction).await?;
-                scanner.take_if(|_| is_last);
-                changes.retain(|entry| is_in_bounds(bounds, &entry.key));
-                lookup_count += changes.len();
-                let look_up = |index: usize| {
-                    is_in_ranges(transaction.snapshot(), &layers, &changes[index].key)
-                };
-                if run.is_none() && !changes.is_empty()
-                    || lookup_count > max_lookup_count
-                    || run_concurrently((0..changes.len()).map(look_up)).await?.contains(&true)
-                {
-                    return Err(create_conflict_error(schema, *tree));
+            let mut scanner = changes.scan_conflicts(transaction, tree)?;
+            while let Some(entries) = scanner.read_page(transaction).await? {
+                for ((read_tree, bounds), run) in self.reads.iter().zip(&self.exact_reads) {
+                    let mut keys = Vec::from_iter(entries.iter().map(|entry| &entry.key));
+                    keys.retain(|key| *read_tree == tree && is_in_bounds(bounds, key));
+                    let layers = Vec::from_iter(run.clone().map(Layer::Run));
+                    let look_up =
+                        |index: usize| is_in_ranges(&changes.latest, &layers, keys[index]);
+                    if run.is_none() && !keys.is_empty()
+                        || run_concurrently((0..keys.len()).map(look_up)).await?.contains(&true)
+                    {
+                        return Err(create_conflict_error(schema, tree));
+                    }
                 }
             }
         }

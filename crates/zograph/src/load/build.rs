@@ -116,7 +116,6 @@ pub(super) async fn build_plan(
         });
     }
     let mut plan = LoadPlan {
-        checked_version: context.base.version(),
         base_version: context.base.version(),
         create_missing_endpoints: options.create_missing_endpoints,
         tables: outputs.iter().map(|(id, output)| (*id, output.to_plan())).collect(),

@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{
     Direction, Schema, TableSchema, create_row_error, is_lower_value, run_concurrently,
@@ -25,9 +25,11 @@ use zograph_table::{Entry, KeyRange, ScanOptions};
 use super::import_log::{ConcurrentCommits, Writer};
 use super::kept_files::FILE_GROUP_LENGTH;
 use super::plan::{TableMode, TablePlan, create_definition_conflict};
-use super::reconcile::{Reconciler, request_catch_up};
+use super::reconcile::Reconciler;
 use super::scip::{is_deletion_marker, is_prunable};
 use super::view::TreeView;
+
+const FILE_PAGE_LENGTH: usize = 4_096;
 
 /// The files of an import that the commits since the checked version have changed, by their keys.
 #[derive(Default)]
@@ -65,7 +67,7 @@ impl Reconciler<'_> {
         let Some(scope) = &self.plan.import else { return Ok(()) };
         let files = self.plan.get_table(scope.record.files)?.schema.clone();
         let commits =
-            ConcurrentCommits::read(self.snapshot, self.plan.checked_version, scope).await?;
+            ConcurrentCommits::read(self.snapshot, self.changes.base_version, scope).await?;
         let imports = commits.imported_files.iter();
         let imports = Vec::from_iter(imports.filter(|(key, _)| !scope.kept_keys.contains(*key)));
         if commits.has_branch_operation() {
@@ -98,7 +100,10 @@ impl Reconciler<'_> {
         let current_table = self.schema.get_table_by_id(files.id)?;
         let loaded = self.plan.view_loaded_rows(self.snapshot, tree);
         let mut scanner = loaded.scan(KeyRange::all(), ScanOptions::default());
-        while let Some(mut rows) = self.read_page(&mut scanner).await? {
+        while let mut rows = scanner.next_batch(FILE_PAGE_LENGTH).await?
+            && !rows.is_empty()
+        {
+            self.changes.count_rows(rows.len(), 0)?;
             let Some(scope) = &self.plan.import else { break };
             rows.retain(|row| {
                 !scope.kept_keys.contains(&row.key) && !scope.must_overwrite(&row.key)
@@ -165,10 +170,9 @@ impl Reconciler<'_> {
             return Ok(());
         }
 
-        self.count_changes(compared_rows.len()).await?;
-        let checked = self.view_checked_rows(schema.get_primary_tree());
+        let base = TreeView::from_snapshot(self.changes.get_base()?, schema.get_primary_tree());
         let keys = Vec::from_iter(compared_rows.iter().map(|(_, change, ..)| &*change.key));
-        let old_values = checked.ok_or_else(request_catch_up)?.get_entries(&keys).await?;
+        let old_values = base.get_entries(&keys).await?;
         let current = self.schema.get_table_by_id(schema.id)?;
         for (row, old_value) in compared_rows.into_iter().zip(old_values) {
             let (file, Entry { key, value, .. }, writer, is_deletion, is_branch_operation) = row;
@@ -228,9 +232,9 @@ impl Reconciler<'_> {
         self.keep_files(kept).await
     }
 
-    /// Makes a plan keep the files that commits have imported or deleted between `first`, the
-    /// base of the import's first job, and its own base.
-    pub(super) async fn keep_earlier_files(mut self, first: &Snapshot) -> Result<()> {
+    /// Makes a plan keep the files that commits have imported or deleted between the base of
+    /// the import's first job and its own.
+    pub(super) async fn keep_earlier_files(mut self) -> Result<()> {
         let Some(scope) = self.plan.import.as_ref().filter(|it| !it.is_small) else {
             return Ok(());
         };
@@ -238,7 +242,7 @@ impl Reconciler<'_> {
         let tables = self.plan.tables.values().filter(|table| table.mode == TableMode::Imported);
         let mut tables = Vec::from_iter(tables.cloned());
         tables.sort_by_key(|table| table.schema.is_edge());
-        let first_schema = Schema::read_snapshot(first).await?;
+        let first_schema = Schema::read_snapshot(self.changes.get_base()?).await?;
         for TablePlan { schema, .. } in &tables {
             // A restore removes later columns without a record, so earlier rows may not decode.
             let is_known = |id| {
@@ -249,21 +253,18 @@ impl Reconciler<'_> {
                 return Err(create_definition_conflict(schema));
             }
         }
-        let base_version = std::mem::replace(&mut self.plan.checked_version, first.version());
         self.file_changes.precedes_plan = true;
         self.classify_imports().await?;
         for table in &tables {
             self.check_changed_rows(table).await?;
         }
-        self.plan.checked_version = base_version;
         let FileChanges { kept, edited, commits, .. } = std::mem::take(&mut self.file_changes);
         // The edges of a file that is missing throughout are orphans, which an import deletes first.
         let (edited_keys, tree) =
             (Vec::from_iter(&edited - &kept), files.schema.get_primary_tree());
-        let current = TreeView::from_snapshot(self.snapshot, tree);
-        for view in self.view_checked_rows(tree).into_iter().chain([current]) {
+        for snapshot in [self.changes.get_base()?, self.snapshot] {
             let keys = Vec::from_iter(edited_keys.iter().map(|key| &**key));
-            let rows = view.get_entries(&keys).await?;
+            let rows = TreeView::from_snapshot(snapshot, tree).get_entries(&keys).await?;
             if let Some(index) = rows.iter().position(|row| matches!(row, Some(Some(_)))) {
                 return Err(self.create_file_conflict(&edited_keys[index]));
             }

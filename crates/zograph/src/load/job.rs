@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::time::sleep;
 use zograph_commit::{
     Error, ErrorCode, Job, JobProgress, JobRequest, Result, Snapshot, Transaction,
 };
 use zograph_formats::Input;
-use zograph_graph::{Graph, MutationBatch, Schema};
+use zograph_graph::{Graph, MutationBatch};
 use zograph_store::boxed_future;
 
 use super::build::build_plan;
@@ -17,22 +16,18 @@ use super::cascade::Cascade;
 use super::context::LoadContext;
 use super::ingest::sort_inputs;
 use super::plan::LoadPlan;
-use super::publish::LoadPayload;
-use super::reconcile::{Reconciler, Site};
+use super::rebase::LoadRebase;
+use super::reconcile::Reconciler;
 use super::scip::{ScipImport, build_import_plan};
 use super::write::{
-    LoadIdentity, LoadWrite, decode_response, format_digest, repeat_while_in_progress,
+    LoadIdentity, LoadWrite, decode_response, encode_guards, format_digest,
+    repeat_while_in_progress,
 };
 use super::{LoadContent, LoadOptions, LoadProgress, LoadRequest, LoadResources, LoadResponse};
+use crate::Database;
+use crate::rebase::{ConcurrentChanges, Rebase};
 use crate::write::{WriteJob, WriteOptions};
-use crate::{Database, WriteResponse};
 
-/// A load is published once a round of catching up has read fewer changes than this.
-const CAUGHT_UP_CHANGE_COUNT: usize = 10_000;
-const MAX_CATCH_UP_ROUND_COUNT: usize = 8;
-const MAX_PUBLISH_ATTEMPT_COUNT: usize = 10;
-/// The most plans of an import that must overwrite files which other commits keep changing.
-const MAX_IMPORT_PLAN_COUNT: usize = 10;
 /// A job that has sent no heartbeat for this long may be aborted, so that a retry can start.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -143,7 +138,7 @@ impl LoadWrite {
     ) -> Result<LoadResponse> {
         let outcome = async {
             let mut content = prepare_with_progress(&job, &progress, content).await?;
-            let mut plan_count = 0;
+            let mut rebase = Rebase::new(&self.database, self.options.clone());
             loop {
                 let import = match &content {
                     OpenContent::Tables(..) => None,
@@ -152,22 +147,26 @@ impl LoadWrite {
                 let build = self.build_load(&job, content, resources.clone(), progress.clone());
                 let (context, mut plan, digest) =
                     prepare_with_progress(&job, &progress, build).await?;
-                plan_count += 1;
+                rebase.set_digest(digest);
                 if plan.import.as_ref().is_some_and(|scope| !scope.is_small) {
                     plan = Box::pin(self.keep_concurrent_files(&job, &context, plan)).await?;
                 }
                 let is_small = plan.import.as_ref().is_some_and(|scope| scope.is_small);
                 progress.start_phase("publishing", None);
                 job.set_progress("publishing", 0, None);
-                match (self.publish_plan(&job, &context, plan, digest).await, import) {
-                    (Err(error), Some(import))
-                        if plan_count < MAX_IMPORT_PLAN_COUNT
-                            && (error.needs_new_plan()
-                                || (is_small && error.code == ErrorCode::Conflict)) =>
-                    {
+                let encoded_guards = encode_guards(&self.guards)?;
+                let mut policy = LoadRebase { plan, namer: &context.namer, encoded_guards };
+                let outcome =
+                    rebase.rebase_change_set(Some(&job), context.base.clone(), &mut policy);
+                match (outcome.await, import) {
+                    (Err(mut error), Some(import)) => {
+                        if is_small && error.code == ErrorCode::Conflict {
+                            error = error.with_new_plan_request();
+                        }
+                        rebase.begin_new_plan(Some(&job), error).await?;
                         content = OpenContent::Scip(import);
                     }
-                    (result, _) => return result,
+                    (outcome, _) => return outcome,
                 }
             }
         };
@@ -189,9 +188,12 @@ impl LoadWrite {
         let keep_files = |checked: Snapshot| async move {
             let mut plan = plan.clone();
             if checked.version() < context.base.version() {
-                let site = Site::Loader { checked: &checked, namer: &context.namer };
-                let reconciler = Reconciler::new(&mut plan, &context.base, &context.schema, site);
-                Box::pin(reconciler.keep_earlier_files(&checked)).await?;
+                let changes = ConcurrentChanges::between(&checked, &context.base);
+                let (transaction, namer) =
+                    (Transaction::read_only(context.base.clone()), Some(&context.namer));
+                let reconciler =
+                    Reconciler::new(&mut plan, &context.schema, &changes, &transaction, namer);
+                reconciler.keep_earlier_files().await?;
             }
             Ok(plan)
         };
@@ -247,45 +249,13 @@ impl LoadWrite {
                 (build_import_plan(&context, import, &self.guards.preconditions).await?, digests)
             }
         };
-        let site = Site::Loader { checked: &context.base, namer: &context.namer };
-        Reconciler::new(&mut plan, &context.base, &context.schema, site)
+        let empty = Snapshot::empty(context.base.tables().clone());
+        let all_rows = ConcurrentChanges::between(&empty, &context.base);
+        Reconciler::new(&mut plan, &context.schema, &all_rows, &transaction, None)
             .check_replaced_nodes()
             .await?;
         let digest = self.compute_digest(&input_digests);
         plan.upload_digest = self.upload_digest.filter(|&other| other != digest).map(format_digest);
         Ok((context, plan, digest))
-    }
-
-    async fn publish_plan(
-        &self,
-        job: &WriteJob,
-        context: &LoadContext,
-        mut plan: LoadPlan,
-        digest: [u8; 16],
-    ) -> Result<(WriteResponse, Bytes)> {
-        let (mut checked, mut attempt_count) = (context.base.clone(), 0);
-        loop {
-            for _ in 0..MAX_CATCH_UP_ROUND_COUNT {
-                let latest = job.branch().get_snapshot(None).await?;
-                let schema = plan.record_removed_columns(&*Schema::read_snapshot(&latest).await?);
-                let site = Site::Loader { checked: &checked, namer: &context.namer };
-                let (change_count, _) =
-                    Reconciler::new(&mut plan, &latest, &schema, site).apply_changes().await?;
-                plan.remove_kept_edges(&latest, &context.namer).await?;
-                checked = latest;
-                if change_count < CAUGHT_UP_CHANGE_COUNT {
-                    break;
-                }
-            }
-            attempt_count += 1;
-            plan.is_last_attempt = attempt_count == MAX_PUBLISH_ATTEMPT_COUNT;
-            let (options, payload) =
-                self.encode_write(&LoadPayload::Plan(Box::new(plan.clone())), digest)?;
-            match job.publish_write(&options, payload).await.map_err(Error::from) {
-                Err(error)
-                    if error.needs_new_plan() && attempt_count < MAX_PUBLISH_ATTEMPT_COUNT => {}
-                result => return result,
-            }
-        }
     }
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, SortOrder, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
@@ -21,6 +20,7 @@ use super::plan::{LoadPlan, TableMode, TablePlan};
 use super::reconcile::Reconciler;
 use super::scip::is_prunable;
 use super::view::TreeView;
+use crate::rebase::{ConflictKeyBuilder, KeyPart, KeyRule, KeySet, WriteKind, hash_key};
 
 /// The most bytes of paths that a receipt lists.
 const MAX_LISTED_BYTES: usize = 256 << 10;
@@ -54,7 +54,7 @@ impl ImportScope {
         file_keys: Vec<Bytes>,
         pruned_keys: &[Bytes],
     ) -> Self {
-        let key_hashes = file_keys.iter().chain(pruned_keys).map(|key| xxh3_64(key)).collect();
+        let key_hashes = file_keys.iter().chain(pruned_keys).map(|key| hash_key(key)).collect();
         let byte_count: usize = file_keys.iter().map(Bytes::len).sum();
         record.file_keys = (byte_count <= MAX_RECORDED_KEY_BYTES).then_some(file_keys);
         Self {
@@ -68,7 +68,23 @@ impl ImportScope {
     }
 
     pub(super) fn contains_file(&self, key: &Bytes) -> bool {
-        self.key_hashes.contains(&xxh3_64(key)) || self.kept_keys.contains(key)
+        self.key_hashes.contains(&hash_key(key)) || self.kept_keys.contains(key)
+    }
+
+    /// Adds the writes to `table`, a table of the code graph, that concern a file of the import.
+    pub(super) fn add_file_keys(&self, table: &TableSchema, keys: &mut ConflictKeyBuilder) {
+        let set = KeySet::Guarded(self.record.files);
+        if table.id != self.record.files {
+            return keys.add_members(table, WriteKind::Any, KeyPart::Owner, set);
+        }
+        keys.add_members(table, WriteKind::Any, KeyPart::Key, set);
+        keys.add_key_hashes(set, self.key_hashes.iter().copied());
+        keys.add_key_hashes(set, self.kept_keys.iter().map(|key| hash_key(key)));
+        if self.record.prunes {
+            let range = table.get_key_prefix_range(&format!("{}/", self.record.repository));
+            let rule = KeyRule::Ranges(vec![(range.start, range.end)]);
+            keys.add_rule(table.get_primary_tree(), WriteKind::Any, rule);
+        }
     }
 
     /// Returns whether the import would delete this row of `files`, which its index lacks.
@@ -205,7 +221,8 @@ impl Reconciler<'_> {
                 keys.chunks(FILE_GROUP_LENGTH).zip(is_new.chunks(FILE_GROUP_LENGTH))
             {
                 let rows = self.read_imported_rows(&table, keys).await?;
-                self.count_changes(rows.len()).await?;
+                self.changes.count_rows(rows.len(), 0)?;
+                tokio::task::consume_budget().await;
                 if let Some(scope) = &mut self.plan.import {
                     scope.corrected_row_count += rows.len() as u64;
                 }

@@ -10,7 +10,7 @@
 //! | `build` | Writes the runs and checks them against the base snapshot |
 //! | `partial` | Takes the columns that a row omits from the existing row |
 //! | `cascade` | Adds the deletion of the rows whose owners the load removes |
-//! | `reconcile`, `file_changes`, `kept_files` | Check them against later commits |
+//! | `rebase`, `reconcile`, `file_changes`, `kept_files` | Check them against later commits |
 //! | `import_log` | Tells a large import which files other imports have had |
 //! | `publish` | Applies them in the committer |
 //! | `job` | Runs those steps |
@@ -37,6 +37,7 @@ mod partial;
 mod plan;
 mod progress;
 mod publish;
+mod rebase;
 mod reconcile;
 mod scip;
 mod sort;

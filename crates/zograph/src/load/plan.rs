@@ -60,6 +60,30 @@ impl TablePlan {
         self.is_replaced() || self.summary.deleted_row_count > 0
     }
 
+    /// Returns whether a concurrent write to a loaded key matters.
+    pub(super) fn depends_on_loaded_keys(&self, schema: &Schema) -> bool {
+        match self.mode {
+            _ if !self.omissions.generated_keys.is_empty() => !self.is_replaced(),
+            TableMode::Update => self.keeps_columns(schema) || !self.schema.indexes.is_empty(),
+            TableMode::Load(LoadMode::Insert)
+            | TableMode::Imported
+            | TableMode::Cascaded
+            | TableMode::AddMissing => true,
+            TableMode::Load(LoadMode::Upsert) => !self.schema.indexes.is_empty(),
+            TableMode::Load(LoadMode::Replace) | TableMode::Referenced => false,
+        }
+    }
+
+    /// Returns whether the load omits any column that the table has in `schema`, such as one
+    /// added since it began.
+    pub(super) fn keeps_columns(&self, schema: &Schema) -> bool {
+        let current = schema.find_table_by_id(self.schema.id);
+        let mut columns = current.into_iter().flat_map(|current| &current.columns);
+        self.mode == TableMode::Update
+            && (!self.omissions.is_empty()
+                || columns.any(|column| self.schema.find_column_by_id(column.id).is_none()))
+    }
+
     /// Returns whether rows encoded with `self.schema` mean the same under `current`.
     fn is_compatible(&self, current: &TableSchema) -> bool {
         let is_readable = |column: &ColumnSchema| match self.schema.find_column_by_id(column.id) {
@@ -83,10 +107,6 @@ impl TablePlan {
 /// The payload that publishes a load.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct LoadPlan {
-    /// Applied to this version, the runs keep every constraint and index exact.
-    pub(super) checked_version: u64,
-    /// The loading process will not catch up again if the committer asks for that.
-    pub(super) is_last_attempt: bool,
     pub(super) create_missing_endpoints: bool,
     /// Becomes `LoadResult::upload_digest`.
     pub(super) upload_digest: Option<String>,
@@ -142,7 +162,7 @@ impl LoadPlan {
     }
 
     /// Lists the runs of `tree`, newest first.
-    fn list_runs(&self, tree: TreeId) -> impl DoubleEndedIterator<Item = &Run> {
+    pub(super) fn list_runs(&self, tree: TreeId) -> impl DoubleEndedIterator<Item = &Run> {
         self.patch_runs.get(&tree).into_iter().flatten().chain(self.loaded_runs.get(&tree))
     }
 

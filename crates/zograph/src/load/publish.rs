@@ -8,21 +8,28 @@ use zograph_store::boxed_future;
 
 use super::import_log::ImportRecord;
 use super::plan::LoadPlan;
-use super::reconcile::{Reconciler, Site};
+use super::reconcile::Reconciler;
 use super::scip::FileCommit;
 use super::{KeptFiles, TableSummary};
 use crate::CommitKind;
 use crate::counts::attach_counts_excluding;
 use crate::history::CommitDetails;
-use crate::payload::decode_payload;
+use crate::payload::{PayloadKind, decode_payload};
+use crate::rebase::ChangeSet;
 
 /// What a load sends to the committer, after its encoded guards.
 #[derive(Serialize, Deserialize)]
 pub(super) enum LoadPayload {
     /// Only the replay of a committed write ID succeeds.
     Replay,
-    Plan(Box<LoadPlan>),
+    Plan(ChangeSet, Box<LoadPlan>),
     Files(FileCommit),
+}
+
+impl LoadPayload {
+    pub(super) fn encode(&self, encoded_guards: &Bytes) -> Bytes {
+        PayloadKind::Load.encode_plan(&(encoded_guards, self))
+    }
 }
 
 /// The result that the write-ID index keeps for replays, and the job for its status. It is JSON.
@@ -49,9 +56,9 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
         LoadPayload::Replay => {
             return Err(Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"));
         }
-        LoadPayload::Plan(plan) => {
+        LoadPayload::Plan(change_set, plan) => {
             graph.check_guards(expected_version, preconditions).await?;
-            publish_runs(*plan, transaction).await?
+            publish_runs(change_set, *plan, transaction).await?
         }
         LoadPayload::Files(files) => {
             files.check_tables(&graph)?;
@@ -74,6 +81,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
 
 /// Also returns the number of rows that the runs write without changing them.
 async fn publish_runs(
+    change_set: ChangeSet,
     mut plan: LoadPlan,
     transaction: &mut Transaction,
 ) -> Result<(LoadResult, Option<ImportRecord>, u64)> {
@@ -82,9 +90,9 @@ async fn publish_runs(
     }
     let stored_schema = Schema::read(transaction).await?;
     let schema = plan.record_removed_columns(&stored_schema);
-    let site = Site::Committer(transaction);
-    let (_, patch) =
-        Reconciler::new(&mut plan, transaction.snapshot(), &schema, site).apply_changes().await?;
+    let changes = change_set.open_changes(transaction);
+    let patch =
+        Reconciler::new(&mut plan, &schema, &changes, transaction, None).apply_changes().await?;
     plan.apply_runs(transaction);
     if schema != *stored_schema {
         schema.write(&stored_schema, transaction)?;

@@ -20,38 +20,19 @@ use zograph_graph::{
     Direction, Schema, SortOrder, TableSchema, create_row_error, run_concurrently,
 };
 use zograph_store::boxed_future;
-use zograph_table::{Entry, FileNamer, KeyRange, ScanOptions, Scanner, TreeId};
+use zograph_table::{Entry, FileNamer, KeyRange, TreeId};
 
 use super::LoadMode;
 use super::file_changes::FileChanges;
 use super::partial::{ColumnMask, check_new_row, fill_omitted_columns};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
 use super::view::TreeView;
+use crate::rebase::{ConcurrentChanges, request_catch_up};
 
-const PAGE_LENGTH: usize = 4_096;
-/// The most changed rows that the committer reads for one load.
-const MAX_COMMITTER_CHANGE_COUNT: usize = 100_000;
-/// An import needs no lookup for most changes of its tables, so this many count as one.
-const CLASSIFIED_ROWS_PER_CHANGE: usize = 16;
 /// The loading process uploads its corrections whenever they have this size.
 const MAX_PATCH_BYTES: usize = 16 << 20;
 /// More runs of corrections in one tree are merged.
 const MAX_PATCH_RUN_COUNT: usize = 4;
-
-pub(super) fn request_catch_up() -> Error {
-    let message =
-        "the tables change faster than the load can be checked against them; run it again";
-    Error::new(ErrorCode::Conflict, message).with_new_plan_request()
-}
-
-/// Where the check runs.
-#[derive(Clone, Copy)]
-pub(super) enum Site<'a> {
-    /// In the loading process, which has the snapshot of the checked version and can write runs.
-    Loader { checked: &'a Snapshot, namer: &'a FileNamer },
-    /// In the committer, which must watch what it reads.
-    Committer(&'a Transaction),
-}
 
 /// Rows to write above the runs of a load.
 pub(super) type Patch = BTreeMap<TreeId, BTreeMap<Bytes, Option<Bytes>>>;
@@ -72,29 +53,42 @@ pub(super) struct Reconciler<'a> {
     pub(super) plan: &'a mut LoadPlan,
     pub(super) snapshot: &'a Snapshot,
     pub(super) schema: &'a Schema,
-    site: Site<'a>,
+    pub(super) changes: &'a ConcurrentChanges,
+    /// Reads `snapshot`.
+    transaction: &'a Transaction,
+    /// `None` in the committer, which writes no runs.
+    namer: Option<&'a FileNamer>,
     patch: Patch,
     patch_bytes: usize,
-    change_count: usize,
     pub(super) file_changes: FileChanges,
 }
 
 impl<'a> Reconciler<'a> {
     pub(super) fn new(
         plan: &'a mut LoadPlan,
-        snapshot: &'a Snapshot,
         schema: &'a Schema,
-        site: Site<'a>,
+        changes: &'a ConcurrentChanges,
+        transaction: &'a Transaction,
+        namer: Option<&'a FileNamer>,
     ) -> Self {
-        let (patch, patch_bytes, change_count, file_changes) = Default::default();
-        Self { plan, snapshot, schema, site, patch, patch_bytes, change_count, file_changes }
+        let (snapshot, (patch, patch_bytes, file_changes)) = (&changes.latest, Default::default());
+        Self {
+            plan,
+            snapshot,
+            schema,
+            changes,
+            transaction,
+            namer,
+            patch,
+            patch_bytes,
+            file_changes,
+        }
     }
 
-    /// Advances the plan to the snapshot. Returns the number of changed rows that it read, and the
-    /// corrections that it did not add to the plan: all in the committer, and none elsewhere.
-    pub(super) async fn apply_changes(mut self) -> Result<(usize, Patch)> {
+    /// Advances the plan to the snapshot. Returns the corrections that it did not add to the plan:
+    /// all in the committer, and none elsewhere.
+    pub(super) async fn apply_changes(mut self) -> Result<Patch> {
         self.plan.check_schema(self.snapshot, self.schema).await?;
-        let checked_version = self.plan.checked_version;
         let mut tables = Vec::from_iter(self.plan.tables.values().cloned());
         // The row of a file often decides on the changes of its edges. In other loads, the changes
         // of an owned row decide which owner it has.
@@ -110,23 +104,22 @@ impl<'a> Reconciler<'a> {
         }
         self.apply_file_changes().await?;
         for table in self.plan.tables.clone().into_values().filter(TablePlan::can_remove_rows) {
-            self.check_incident_edges(&table, checked_version).await?;
+            self.check_incident_edges(&table).await?;
             let schema = self.schema;
             for owned in
                 schema.list_owned_tables(table.schema.id).filter(|it| it.needs_owner_check())
             {
-                self.check_references(&table, owned, None, checked_version).await?;
+                self.check_references(&table, owned, None).await?;
             }
         }
         self.upload_patch().await?;
-        self.plan.checked_version = self.snapshot.version();
-        Ok((self.change_count, self.patch))
+        Ok(self.patch)
     }
 
-    /// Checks the edges of the base snapshot against the node tables that the load replaces.
+    /// Checks the changed edges against the node tables that the load replaces.
     pub(super) async fn check_replaced_nodes(mut self) -> Result<()> {
         for table in self.plan.tables.clone().into_values().filter(TablePlan::is_replaced) {
-            self.check_incident_edges(&table, 0).await?;
+            self.check_incident_edges(&table).await?;
         }
         Ok(())
     }
@@ -146,108 +139,18 @@ impl<'a> Reconciler<'a> {
         trees.filter(|(.., view)| !view.is_empty()).collect()
     }
 
-    /// Returns whether a concurrent write to a loaded key matters.
-    fn depends_on_loaded_keys(&self, table: &TablePlan) -> bool {
-        match table.mode {
-            _ if !table.omissions.generated_keys.is_empty() => !table.is_replaced(),
-            TableMode::Update => self.keeps_columns(table) || !table.schema.indexes.is_empty(),
-            TableMode::Load(LoadMode::Insert)
-            | TableMode::Imported
-            | TableMode::Cascaded
-            | TableMode::AddMissing => true,
-            TableMode::Load(LoadMode::Upsert) => !table.schema.indexes.is_empty(),
-            TableMode::Load(LoadMode::Replace) | TableMode::Referenced => false,
-        }
-    }
-
-    /// Returns whether the load omits any column of `table`, such as one added since it began.
-    fn keeps_columns(&self, table: &TablePlan) -> bool {
-        let current = self.schema.find_table_by_id(table.schema.id);
-        let mut columns = current.into_iter().flat_map(|current| &current.columns);
-        table.mode == TableMode::Update
-            && (!table.omissions.is_empty()
-                || columns.any(|column| table.schema.find_column_by_id(column.id).is_none()))
-    }
-
     fn depends_on_rows(&self, table: &TablePlan) -> bool {
         !table.is_replaced()
-            && (self.depends_on_loaded_keys(table) || !self.list_referring_trees(table).is_empty())
-    }
-
-    /// Returns `tree` at the checked version, unless the committer cannot read that version.
-    pub(super) fn view_checked_rows(&self, tree: TreeId) -> Option<TreeView> {
-        let checked = match self.site {
-            Site::Loader { checked, .. } => checked,
-            Site::Committer(_) => &self.snapshot.rewind(self.plan.checked_version)?,
-        };
-        Some(TreeView::from_snapshot(checked, tree))
-    }
-
-    /// Returns a scan of the keys of `tree` that changed after `version`, if any did.
-    fn scan_changes(&self, tree: TreeId, version: u64) -> Option<Scanner> {
-        if let Site::Committer(transaction) = self.site {
-            transaction.watch_tree(tree);
-        }
-        let options = ScanOptions {
-            include_tombstones: true,
-            changed_after: Some(version),
-            bypass_cache: matches!(self.site, Site::Loader { .. }),
-            limit_hint: Some(PAGE_LENGTH),
-            ..ScanOptions::default()
-        };
-        let has_changes = self.snapshot.get_tree_version(tree) > version;
-        has_changes.then(|| self.snapshot.scan(tree, KeyRange::all(), options))
-    }
-
-    pub(super) async fn read_page(&mut self, scanner: &mut Scanner) -> Result<Option<Vec<Entry>>> {
-        let page = scanner.next_batch(PAGE_LENGTH).await?;
-        self.count_changes(page.len()).await?;
-        Ok((!page.is_empty()).then_some(page))
-    }
-
-    pub(super) async fn count_changes(&mut self, row_count: usize) -> Result<()> {
-        self.change_count += row_count;
-        match self.site {
-            Site::Committer(_) if self.change_count > MAX_COMMITTER_CHANGE_COUNT => {
-                return Err(request_catch_up());
-            }
-            Site::Committer(_) => {}
-            Site::Loader { .. } => tokio::task::yield_now().await,
-        }
-        Ok(())
+            && (table.depends_on_loaded_keys(self.schema)
+                || !self.list_referring_trees(table).is_empty())
     }
 
     #[boxed_future]
     pub(super) async fn check_changed_rows(&mut self, table: &TablePlan) -> Result<()> {
-        let (tree, version) = (table.schema.get_primary_tree(), self.plan.checked_version);
-        let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
-        let has_lost_tombstones = self.snapshot.get_purged_version(tree) > version;
-        if has_lost_tombstones && matches!(self.site, Site::Committer(_)) {
-            return Err(request_catch_up());
-        }
-        let divisor =
-            if table.mode == TableMode::Imported { CLASSIFIED_ROWS_PER_CHANGE } else { 1 };
-        while let changes = scanner.next_batch(PAGE_LENGTH).await?
-            && !changes.is_empty()
-        {
-            self.count_changes(changes.len().div_ceil(divisor)).await?;
+        let tree = table.schema.get_primary_tree();
+        let mut scanner = self.changes.scan_conflicts(self.transaction, tree)?;
+        while let Some(changes) = scanner.read_page(self.transaction).await? {
             self.check_page(table, changes).await?;
-        }
-        // A replacement or a compaction removed rows without a trace, so only a diff finds them.
-        // The version of those deletions is unknown, and given as 0.
-        if let Site::Loader { checked, .. } = self.site
-            && has_lost_tombstones
-        {
-            let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
-            let mut scanner = checked.scan(tree, KeyRange::all(), options);
-            let current = TreeView::from_snapshot(self.snapshot, tree);
-            while let Some(rows) = self.read_page(&mut scanner).await? {
-                let entries = current.probe_entries(&list_keys(&rows)).await?;
-                let removed = rows.into_iter().zip(entries).filter(|(_, entry)| entry.is_none());
-                let deletions =
-                    removed.map(|(row, _)| Entry { value: None, version: 0, ..row }).collect();
-                self.check_page(table, deletions).await?;
-            }
         }
         Ok(())
     }
@@ -267,7 +170,7 @@ impl<'a> Reconciler<'a> {
             return self.classify_file_changes(table, changes).await;
         }
         let created = self.plan.view_patches(self.snapshot, tree);
-        if created.is_empty() && !self.depends_on_loaded_keys(table) {
+        if created.is_empty() && !table.depends_on_loaded_keys(self.schema) {
             changes.retain(|change| change.value.is_none());
         }
         let loaded = self.plan.view_loaded_rows(self.snapshot, tree);
@@ -278,7 +181,7 @@ impl<'a> Reconciler<'a> {
             created.get_entries(&keys),
             exceptions.get_entries(&keys)
         )?;
-        let (mut deleted_keys, keeps_columns) = (Vec::new(), self.keeps_columns(table));
+        let (mut deleted_keys, keeps_columns) = (Vec::new(), table.keeps_columns(self.schema));
         let mut created_nodes = Vec::new();
         let planned_rows = loaded_rows.into_iter().zip(created_rows);
         for ((change, rows), mask) in changes.into_iter().zip(planned_rows).zip(masks) {
@@ -345,7 +248,7 @@ impl<'a> Reconciler<'a> {
 
     pub(super) async fn upload_large_patch(&mut self) -> Result<()> {
         if self.patch_bytes > MAX_PATCH_BYTES {
-            if matches!(self.site, Site::Committer(_)) {
+            if self.namer.is_none() {
                 return Err(request_catch_up());
             }
             self.upload_patch().await?;
@@ -450,22 +353,13 @@ impl<'a> Reconciler<'a> {
         table: &TablePlan,
         nodes: Vec<CreatedNode>,
     ) -> Result<()> {
+        if nodes.is_empty() {
+            return Ok(());
+        }
         let keys = Vec::from_iter(nodes.iter().map(|node| &*node.key));
-        let existed: Vec<_> = match self.view_checked_rows(table.schema.get_primary_tree()) {
-            Some(checked) => {
-                let entries = checked.probe_entries(&keys).await?;
-                entries.into_iter().map(|entry| entry.flatten().is_some()).collect()
-            }
-            // An earlier check may have found such a node with its initial value, and counted that.
-            None if nodes.iter().any(|node| node.planned == node.initial)
-                && self.plan.checked_version > self.plan.base_version
-                && !self.plan.is_last_attempt =>
-            {
-                return Err(request_catch_up());
-            }
-            // Only the counts depend on this, so it does not fail the load.
-            None => nodes.iter().map(|node| node.planned != node.initial).collect(),
-        };
+        let base =
+            TreeView::from_snapshot(self.changes.get_base()?, table.schema.get_primary_tree());
+        let existed = base.probe_entries(&keys).await?.into_iter().map(|it| it.flatten().is_some());
         for (CreatedNode { key, initial, planned, current }, existed) in
             nodes.into_iter().zip(existed)
         {
@@ -529,7 +423,7 @@ impl<'a> Reconciler<'a> {
     /// In the loading process, moves the corrections into runs of the plan.
     #[boxed_future]
     pub(super) async fn upload_patch(&mut self) -> Result<()> {
-        let Site::Loader { namer, .. } = self.site else { return Ok(()) };
+        let Some(namer) = self.namer else { return Ok(()) };
         let tables = self.snapshot.tables();
         self.patch_bytes = 0;
         for (tree, rows) in std::mem::take(&mut self.patch) {
@@ -572,32 +466,32 @@ impl<'a> Reconciler<'a> {
         Ok(false)
     }
 
-    /// Checks that the edges written after `version` keep their endpoints in the table `nodes`.
-    async fn check_incident_edges(&mut self, nodes: &TablePlan, version: u64) -> Result<()> {
+    /// Checks that the changed edges keep their endpoints in the table `nodes`.
+    async fn check_incident_edges(&mut self, nodes: &TablePlan) -> Result<()> {
         for (edges, direction) in self.schema.list_incident_tables(nodes.schema.id) {
-            self.check_references(nodes, edges, Some(direction), version).await?;
+            self.check_references(nodes, edges, Some(direction)).await?;
         }
         Ok(())
     }
 
-    /// Checks that the rows of `table` written after `version` keep their node in the table `nodes`:
+    /// Checks that the changed rows of `table` keep their node in the table `nodes`:
     /// the endpoint that leads `direction`, or else their owner.
     async fn check_references(
         &mut self,
         nodes: &TablePlan,
         table: &TableSchema,
         direction: Option<Direction>,
-        version: u64,
     ) -> Result<()> {
         if self.plan.is_replaced(table.id) {
             return Ok(());
         }
         let tree = table.get_tree(direction.unwrap_or(Direction::Outgoing));
-        let Some(mut scanner) = self.scan_changes(tree, version) else { return Ok(()) };
+        let mut scanner =
+            self.changes.scan_conflicts(self.transaction, tree)?.skip_lost_tombstones();
         let remaining_nodes =
             self.plan.view_result(self.snapshot, nodes.schema.id, Direction::Outgoing);
         let loaded_rows = self.plan.view_loaded_rows(self.snapshot, tree);
-        while let Some(changes) = self.read_page(&mut scanner).await? {
+        while let Some(changes) = scanner.read_page(self.transaction).await? {
             let mut references = Vec::with_capacity(changes.len());
             for Entry { key, value, .. } in changes {
                 let Some(value) = value else { continue };

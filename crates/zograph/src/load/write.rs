@@ -69,7 +69,7 @@ pub(super) struct LoadWrite {
     pub(super) upload_digest: Option<[u8; 16]>,
 }
 
-fn encode_guards(guards: &MutationBatch) -> Result<Bytes> {
+pub(super) fn encode_guards(guards: &MutationBatch) -> Result<Bytes> {
     let mut encoded = Vec::new();
     guards.clone().encode(&mut encoded)?;
     Ok(encoded.into())
@@ -96,23 +96,14 @@ impl LoadWrite {
         compute_digest([content, self.requested_guards.clone()].concat())
     }
 
-    /// Returns the options and the encoded form of the write of `payload`.
-    pub(super) fn encode_write(
-        &self,
-        payload: &LoadPayload,
-        digest: [u8; 16],
-    ) -> Result<(WriteOptions, Bytes)> {
-        let payload = PayloadKind::Load.encode_plan(&(encode_guards(&self.guards)?, payload));
-        Ok((WriteOptions { digest, ..self.options.clone() }, payload))
-    }
-
     /// Sends `payload` once, without a job.
     pub(super) async fn submit_commit(
         &self,
         payload: &LoadPayload,
         digest: [u8; 16],
     ) -> Result<LoadResponse> {
-        let (options, payload) = self.encode_write(payload, digest)?;
+        let payload = payload.encode(&encode_guards(&self.guards)?);
+        let options = WriteOptions { digest, ..self.options.clone() };
         decode_response(self.database.submit_write(options, payload).await?)
     }
 

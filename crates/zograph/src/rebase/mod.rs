@@ -176,6 +176,8 @@ impl Rebase {
         {
             return Err(error);
         }
+        // A plan can also fail before its submission.
+        self.failure_count = self.failure_count.max(self.plan_count);
         self.plan_count += 1;
         self.acquire_lease(job).await;
         self.attempt_start = Instant::now();

@@ -209,7 +209,7 @@ impl Database {
                 return Ok(self.replay_or_refuse(&options, error).await?.0);
             }
         };
-        Ok(self.submit_with_pin(&options, &payload, Some(pin), None).await?.0)
+        Ok(self.submit_with_pin(&options, &payload, Some(pin)).await?.0)
     }
 
     /// Returns a page of the branches that exist. Neither the page nor its cursor reveals a name

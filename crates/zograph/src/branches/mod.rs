@@ -40,7 +40,8 @@ use crate::{
     Database, Metadata, WriteResponse,
     counts::attach_counts,
     payload::{PayloadKind, decode_payload},
-    write::{WriteJob, WriteOptions},
+    rebase::ChangeSet,
+    write::WriteOptions,
 };
 
 /// The keys that a diff or a merge looks up concurrently.
@@ -62,7 +63,7 @@ enum Payload {
         adoption: adoption::Adoption,
         expected_version: Option<u64>,
     },
-    Merge(Box<merge::MergePlan>),
+    Merge(ChangeSet, Box<merge::MergePlan>),
     /// Fails, unless its write ID is already decided.
     Refuse(Error),
 }
@@ -79,8 +80,8 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             lifecycle::restore_version(adoption, expected_version, transaction).await?;
             return attach_counts(Bytes::new(), transaction).await;
         }
-        Payload::Merge(plan) => {
-            return plan.evaluate(transaction).await;
+        Payload::Merge(change_set, plan) => {
+            return plan.evaluate(change_set, transaction).await;
         }
         Payload::Refuse(error) => return Err(error),
     }
@@ -115,7 +116,7 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
     ) -> Result<(WriteResponse, Bytes)> {
-        self.submit_with_pin(options, payload, None, None).await
+        self.submit_with_pin(options, payload, None).await
     }
 
     /// Submits a write that refers to the files under `pin`. The pin is released only if the write
@@ -125,13 +126,9 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
         pin: Option<adoption::SourcePin>,
-        job: Option<&WriteJob>,
     ) -> Result<(WriteResponse, Bytes)> {
         let payload = PayloadKind::Branches.encode_plan(payload);
-        let outcome = match job {
-            Some(job) => job.publish_write(options, payload).await,
-            None => self.submit_write(options.clone(), payload).await,
-        };
+        let outcome = self.submit_write(options.clone(), payload).await;
         let is_pin_unused = match &outcome {
             Ok((response, _)) => response.replayed,
             Err(WriteError::Refused(_)) => true,

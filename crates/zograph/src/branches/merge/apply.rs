@@ -14,10 +14,9 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, Layer, Run, TreeId};
+use zograph_table::{Layer, Run, TreeId};
 
 use super::{
-    catch_up::request_catch_up,
     changes::{Change, MergedRow, TablePlan},
     conflicts::Conflicts,
     drops::{DroppedItem, ModifiedRow},
@@ -27,9 +26,7 @@ use super::{
 use crate::{
     CommitKind,
     branches::{
-        PAGE_KEY_COUNT,
         adoption::Adoption,
-        candidates::KeyScanner,
         decode_stored,
         lineage::{
             Ancestor, AncestorUpdate, DIVERGENCE_TREE, Incarnation, Lineage, encode_divergence_key,
@@ -37,11 +34,8 @@ use crate::{
     },
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
+    rebase::{ChangeSet, ConcurrentChanges},
 };
-
-/// The most concurrently written rows of one table that the committer revalidates. Other writers of
-/// the table may have to wait for that.
-const MAX_COMMITTER_ROW_COUNT: usize = 20_000;
 
 /// The output of a merge job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,7 +56,7 @@ pub(in crate::branches) struct MergePlan {
     /// The state that the log names as the source.
     pub(super) source: Revision,
     pub(super) policy: Arc<Policy>,
-    /// The target's version up to which `runs` and the rewritten tables account for its commits.
+    /// The target's version on which the plan was made.
     pub(super) checked_version: u64,
     pub(super) created_version: u64,
     pub(super) target_schema: Arc<Schema>,
@@ -80,10 +74,6 @@ pub(in crate::branches) struct MergePlan {
     pub(super) modified_rows: Vec<(DroppedItem, ModifiedRow)>,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
-    /// If the committer refuses this plan as stale, the writers of its tables wait for the next one.
-    pub(super) is_starving: bool,
-    #[serde(skip)]
-    pub(super) is_in_committer: bool,
 }
 
 /// The evaluator's result, in JSON, which is also the result of a job.
@@ -104,7 +94,7 @@ impl MergeOutcome {
     }
 }
 
-/// Rows that the target wrote after `checked_version`.
+/// Rows that concurrent commits have written.
 pub(super) type ConcurrentRows = Vec<(TableId, Vec<Bytes>)>;
 
 /// Creates the error after which the client plans again.
@@ -117,23 +107,40 @@ pub(super) fn create_changed_table_error(table: &TableSchema) -> Error {
     create_stale_plan_error(&format!("table {:?} changed", table.name))
 }
 
+/// Returns the keys of `changes` in `tree`, a tree of `table`. Fails as a stale plan if some have left
+/// no entry.
+#[boxed_future]
+pub(super) async fn list_concurrent_keys(
+    changes: &ConcurrentChanges,
+    transaction: &Transaction,
+    table: &TableSchema,
+    tree: TreeId,
+) -> Result<Vec<Bytes>> {
+    if changes.has_lost_tombstones(tree) {
+        return Err(create_changed_table_error(table));
+    }
+    let (mut scanner, mut keys) = (changes.scan_conflicts(transaction, tree)?, Vec::new());
+    while let Some(entries) = scanner.read_page(transaction).await? {
+        // A copy, so that a key does not keep its row's block in memory.
+        keys.extend(entries.iter().map(|entry| Bytes::copy_from_slice(&entry.key)));
+    }
+    Ok(keys)
+}
+
 impl MergePlan {
     #[boxed_future]
     pub(in crate::branches) async fn evaluate(
         mut self,
+        change_set: ChangeSet,
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
-        self.is_in_committer = true;
-        if self.is_starving {
-            transaction.request_lease(std::time::Duration::from_secs(2));
-        }
-        let checked = transaction.snapshot().rewind(self.checked_version);
+        let changes = &change_set.open_changes(transaction);
         let mut lineage = self.check_target(transaction).await?;
-        if let Some((id, _)) = self.list_changed_units(transaction, checked.as_ref()).await?.first()
-        {
-            return Err(request_catch_up(self.schema.get_table_by_id(*id)?));
+        // Only the merging process can decide a unit, since that needs its rows in the base and the source.
+        if let Some((id, _)) = self.list_changed_units(changes, transaction).await?.first() {
+            return Err(create_changed_table_error(self.schema.get_table_by_id(*id)?));
         }
-        self.check_drops(transaction, checked.as_ref()).await?;
+        self.check_drops(changes, transaction).await?;
         for update in &self.ancestor_updates {
             update.write(transaction, &mut lineage);
         }
@@ -148,7 +155,7 @@ impl MergePlan {
             lineage.origin = Some(adoption.install(transaction, |_, _| false)?);
             self.record_divergence(transaction);
         } else {
-            concurrent_rows = self.list_concurrent_rows(transaction).await?;
+            concurrent_rows = self.list_concurrent_rows(changes, transaction).await?;
             self.add_concurrent_changes(transaction.snapshot(), &concurrent_rows).await?;
         }
         lineage.write(transaction);
@@ -207,34 +214,10 @@ impl MergePlan {
         })
     }
 
-    /// Returns the keys of `table` that were written after `checked_version`, and makes `transaction`
-    /// depend on the whole table. Fails as a stale plan if some changes have left no entry.
-    #[boxed_future]
-    pub(super) async fn list_concurrent_keys(
-        &self,
-        transaction: &Transaction,
-        table: &TableSchema,
-    ) -> Result<Vec<Bytes>> {
-        let (tree, mut scanner, mut keys) =
-            (table.get_primary_tree(), KeyScanner::default(), Vec::new());
-        transaction.watch_tree(tree);
-        scanner
-            .add_changes(transaction.snapshot(), tree, &KeyRange::all(), self.checked_version)
-            .ok_or_else(|| create_changed_table_error(table))?;
-        while let Some(page) = scanner.read_page(PAGE_KEY_COUNT).await? {
-            // A copy, so that a key does not keep its row's block in memory.
-            keys.extend(page.keys.iter().map(|key| Bytes::copy_from_slice(key)));
-            if self.is_in_committer && keys.len() > MAX_COMMITTER_ROW_COUNT {
-                return Err(request_catch_up(table));
-            }
-            transaction.yield_if_due(page.keys.len()).await;
-        }
-        Ok(keys)
-    }
-
-    /// Lists the rows written since `checked_version` that the plan may not account for.
+    /// Lists the rows of `changes` that the plan may not account for.
     pub(super) async fn list_concurrent_rows(
         &self,
+        changes: &ConcurrentChanges,
         transaction: &Transaction,
     ) -> Result<ConcurrentRows> {
         let mut rows = Vec::new();
@@ -244,7 +227,8 @@ impl MergePlan {
             {
                 continue;
             }
-            rows.push((table.id, self.list_concurrent_keys(transaction, table).await?));
+            let tree = table.get_primary_tree();
+            rows.push((table.id, list_concurrent_keys(changes, transaction, table, tree).await?));
         }
         Ok(rows)
     }

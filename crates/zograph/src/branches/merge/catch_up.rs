@@ -1,75 +1,111 @@
-//! Brings a plan up to date with the commits that the target has taken since it was made, so that
-//! little is left to the committer.
+//! The [`RebasePolicy`] of merges: it brings a plan up to date with later commits of the target.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use zograph_commit::{Branch, Error, Result, Snapshot, Transaction};
-use zograph_graph::{TableId, TableSchema, run_sorted_lookups};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_graph::{Schema, TableId, run_sorted_lookups};
 
 use super::{
     apply::{MergePlan, create_changed_table_error, create_stale_plan_error},
-    changes::{Change, SideChanges, TablePlan},
-    conflicts::Conflicts,
+    changes::{Change, KeptSide, SideChanges, TablePlan},
+    conflicts::{Conflicts, has_conflict_list},
     decisions::RowId,
     units::UnitChanges,
 };
-use crate::branches::{candidates::split_keys, state::State};
+use crate::branches::{Payload, candidates::split_keys, lineage::LINEAGE_TREE, state::State};
+use crate::payload::PayloadKind;
+use crate::rebase::{
+    ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyPart, KeySet, RebasePolicy, WriteKind,
+    hash_key,
+};
 
-/// The most concurrently written rows that are left to the committer to revalidate.
-const MAX_UNCHECKED_ROW_COUNT: usize = 2_000;
-/// Bounds the revalidation if the target is written faster than the job can follow.
-const MAX_ROUND_COUNT: usize = 8;
 /// If the concurrently changed units have more rows in one table, the merge is planned again.
 const MAX_REDECIDED_ROW_COUNT: usize = 20_000;
 /// The most bytes of changes in the plan of an inline merge, and of a job: three quarters of the
 /// limits of their payloads.
 const MAX_INLINE_CHANGE_BYTES: usize = 12 << 20;
 const MAX_JOB_CHANGE_BYTES: usize = 48 << 20;
-/// The key in the details of [`request_catch_up`].
-const CATCH_UP_KEY: &str = "needs_catch_up";
 
-/// Creates the committer's refusal of a plan that [`MergePlan::catch_up`] may repair.
-pub(super) fn request_catch_up(table: &TableSchema) -> Error {
-    create_changed_table_error(table).with_details(serde_json::json!({ CATCH_UP_KEY: true }))
+/// A plan in the process that has made it.
+pub(super) struct MergeRebase<'a> {
+    pub(super) plan: MergePlan,
+    pub(super) side: SideChanges<'a>,
+    /// Catching up has failed, so the committer has not looked for a replay of the write ID.
+    pub(super) has_failed: bool,
 }
 
-pub(super) fn needs_catch_up(error: &Error) -> bool {
-    error.needs_new_plan() && error.get_details()[CATCH_UP_KEY] == true
+#[async_trait]
+impl RebasePolicy for MergeRebase<'_> {
+    fn add_conflict_keys(&self, _schema: &Schema, keys: &mut ConflictKeyBuilder) {
+        // An adopting plan is stale after any commit.
+        if self.side.kept_side == KeptSide::Target {
+            keys.add_whole_tree(LINEAGE_TREE);
+            self.plan.add_row_keys(keys);
+            self.plan.add_unit_keys(keys);
+            self.plan.add_drop_keys(keys);
+        }
+    }
+
+    async fn resolve_changes(&mut self, changes: &Arc<ConcurrentChanges>) -> Result<()> {
+        let result = self.plan.catch_up(&mut self.side, changes).await;
+        self.has_failed = result.is_err();
+        result
+    }
+
+    fn encode_payload(&self, change_set: ChangeSet) -> Bytes {
+        PayloadKind::Branches.encode_plan(&Payload::Merge(change_set, Box::new(self.plan.clone())))
+    }
+
+    fn can_catch_up(&self, refusal: &Error) -> bool {
+        self.side.kept_side == KeptSide::Target
+            && refusal.code != ErrorCode::LimitExceeded
+            && !has_conflict_list(refusal)
+    }
 }
 
 impl MergePlan {
-    /// Revalidates the commits that `branch` has taken since `checked`, the snapshot of
-    /// `checked_version`, until few remain.
-    pub(super) async fn catch_up(
-        &mut self,
-        branch: &Branch,
-        side: &mut SideChanges<'_>,
-        checked: &mut Snapshot,
-    ) -> Result<()> {
-        for round in 0..MAX_ROUND_COUNT {
-            let mut transaction = Transaction::read_only(branch.get_snapshot(None).await?);
-            let latest = transaction.snapshot().clone();
-            self.check_target(&transaction).await?;
-            let units = self.list_changed_units(&transaction, Some(checked)).await?;
-            let deleted_rows = self.check_drops(&transaction, Some(checked)).await?;
-            let rows = self.list_concurrent_rows(&transaction).await?;
-            // The committer can check drops and owners only against a version after its last
-            // checkpoint.
-            let must_advance = round == 0 && latest.version() > self.checked_version;
-            let row_count: usize = rows.iter().map(|(_, keys)| keys.len()).sum();
-            if row_count <= MAX_UNCHECKED_ROW_COUNT && units.is_empty() && !must_advance {
-                break;
+    /// Adds the writes of the merged rows, and those that can break a constraint together with the
+    /// job's runs. The committer checks the constraints of all other changes itself.
+    fn add_row_keys(&self, keys: &mut ConflictKeyBuilder) {
+        for plan in &self.tables {
+            let (table, set) = (&plan.merger.result, KeySet::Written(plan.get_table().id));
+            keys.add_members(table, WriteKind::Any, KeyPart::Key, set);
+            keys.add_key_hashes(set, plan.changes.keys().map(|key| hash_key(key)));
+            if plan.is_rewrite {
+                keys.add_whole_tree(table.get_primary_tree());
             }
-            self.add_deleted_rows(side, &deleted_rows).await?;
-            self.add_concurrent_changes(&latest, &rows).await?;
-            self.check_change_bytes()?;
-            self.redecide_units(side, [checked, &latest], &units).await?;
-            self.apply_changes(&mut transaction, &rows).await?;
-            self.checked_version = latest.version();
-            *checked = latest;
+            if let Some(runs) = &self.runs {
+                let runs = runs.trees.get(&table.get_primary_tree()).map_or(&[][..], Vec::as_slice);
+                keys.add_referenced_nodes(table, runs, WriteKind::Deletion);
+                keys.add_references_to_deleted_nodes(&self.schema, table.id, runs);
+            }
         }
-        Ok(())
+        if let Some(runs) = &self.runs {
+            keys.add_prefixed_run_keys(KeySet::Written, &runs.changes);
+        }
+    }
+
+    async fn catch_up(
+        &mut self,
+        side: &mut SideChanges<'_>,
+        changes: &ConcurrentChanges,
+    ) -> Result<()> {
+        let mut transaction = Transaction::read_only(changes.latest.clone());
+        self.check_target(&transaction).await?;
+        let units = self.list_changed_units(changes, &transaction).await?;
+        let deleted_rows = self.check_drops(changes, &transaction).await?;
+        let rows = self.list_concurrent_rows(changes, &transaction).await?;
+        if units.is_empty() && rows.iter().chain(&deleted_rows).all(|(_, keys)| keys.is_empty()) {
+            return Ok(());
+        }
+        self.add_deleted_rows(side, &deleted_rows).await?;
+        self.add_concurrent_changes(&changes.latest, &rows).await?;
+        self.check_change_bytes()?;
+        self.redecide_units(side, [changes.get_base()?, &changes.latest], &units).await?;
+        self.apply_changes(&mut transaction, &rows).await.map(drop)
     }
 
     /// Fails as a stale plan if its changes may exceed a payload. The next plan writes them as runs.

@@ -12,14 +12,17 @@ use zograph_graph::{ColumnId, Direction, Row, Schema, TableId, TableSchema, run_
 use zograph_store::boxed_future;
 
 use super::{
-    apply::{ConcurrentRows, MergePlan, create_changed_table_error, create_stale_plan_error},
+    apply::{
+        ConcurrentRows, MergePlan, create_changed_table_error, create_stale_plan_error,
+        list_concurrent_keys,
+    },
     base::Base,
-    catch_up::request_catch_up,
     changes::{SideChanges, find_change_paths},
     conflicts::Sides,
     planning::exceeds_inline_limit,
     rows::{BaseValue, RowMerger},
 };
+use crate::rebase::{ConcurrentChanges, ConflictKeyBuilder, KeyPart, KeySet, WriteKind, hash_key};
 use crate::{
     Database,
     branches::{PAGE_KEY_COUNT, candidates::KeyScanner},
@@ -196,23 +199,35 @@ impl MergePlan {
         Ok(())
     }
 
-    /// Fails as a stale plan if a commit after `checked_version` has changed what the merge drops;
-    /// the next plan finds the conflict. `checked` is the snapshot of that version, if available.
+    /// Adds the writes that [`Self::check_drops`] and [`Self::check_modified_rows`] examine.
+    pub(super) fn add_drop_keys(&self, keys: &mut ConflictKeyBuilder) {
+        for (id, _) in self.list_guarded_drops() {
+            keys.add_whole_tree(id.get_tree(Direction::Outgoing));
+        }
+        for ((id, _), row) in &self.modified_rows {
+            let Some(table) = self.target_schema.find_table_by_id(*id) else { continue };
+            keys.add_members(table, WriteKind::Any, KeyPart::Key, KeySet::Guarded(*id));
+            keys.add_key_hashes(KeySet::Guarded(*id), [hash_key(&row.key)]);
+        }
+    }
+
+    /// Fails as a stale plan if one of `changes` affects what the merge drops; the next plan finds the
+    /// conflict.
     ///
     /// Returns the rows that those commits have deleted from tables that lose a column.
     #[boxed_future]
     pub(super) async fn check_drops(
         &self,
+        changes: &ConcurrentChanges,
         transaction: &Transaction,
-        checked: Option<&Snapshot>,
     ) -> Result<ConcurrentRows> {
         let (latest, mut deleted_rows) = (transaction.snapshot(), Vec::new());
         for (id, column) in self.list_guarded_drops() {
             let table = self.target_schema.get_table_by_id(id)?;
             let create_error = || create_changed_table_error(table);
-            for keys in self.list_concurrent_keys(transaction, table).await?.chunks(PAGE_KEY_COUNT)
-            {
-                let checked = checked.ok_or_else(|| request_catch_up(table))?;
+            let keys = list_concurrent_keys(changes, transaction, table, table.get_primary_tree());
+            for keys in keys.await?.chunks(PAGE_KEY_COUNT) {
+                let checked = changes.get_base()?;
                 let check_row = |index: usize| async move {
                     let old = read_row(checked, table, &keys[index]).await?;
                     let new = read_row(latest, table, &keys[index]).await?;

@@ -28,42 +28,31 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use zograph_commit::{
-    Error, ErrorCode, JobRequest, Result, Snapshot, Transaction, compute_digest, format::encode_row,
+    Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
 };
 use zograph_store::boxed_future;
 
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
 use self::{
     apply::{MergeOutcome, create_stale_plan_error},
-    catch_up::needs_catch_up,
-    changes::{KeptSide, SideChanges},
+    catch_up::MergeRebase,
     conflicts::{ConflictPage, has_conflict_list},
     visibility::MergedBranches,
 };
 use super::{
-    MergeRequest, MergeResponse, OnConflict, Payload, Resolution, RevertRequest,
+    MergeRequest, MergeResponse, OnConflict, Resolution, RevertRequest,
     adoption::SourcePin,
     working_set::{MAX_MERGE_BYTES, release_working_set},
 };
 use crate::maintenance::format_merge_job_kind;
 use crate::{
     Database, WriteResponse,
+    rebase::Rebase,
     write::{WriteJob, WriteOptions, decode_result},
 };
 
-/// A plan becomes stale only by a concurrent merge or schema change, a commit that it cannot catch up
-/// with, or any commit if it adopts. Its first conflict also takes an attempt.
-const MAX_ATTEMPT_COUNT: usize = 6;
+/// Any commit makes an adopting plan stale.
 const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
-/// How often one plan catches up at the committer's request. Each large merge that lands first
-/// causes one.
-const MAX_CATCH_UP_COUNT: usize = 32;
-/// After each such number of catch-ups, a further refusal reserves the plan's tables for its resend.
-const RESERVATION_PERIOD: usize = 10;
-/// The index of the attempt whose first refusal does that for the next plan.
-const RESERVING_ATTEMPT_INDEX: usize = 3;
-/// A merge that needs more becomes a job, so that its caller can follow or cancel it.
-const MAX_JOBLESS_CATCH_UP_COUNT: usize = 3;
 
 enum MergeSource {
     Branch {
@@ -88,7 +77,7 @@ struct Merge {
     job: Option<WriteJob>,
     /// The ID of `job`, for a caller that stops waiting.
     job_id: Arc<OnceLock<String>>,
-    /// The pin of the current attempt, until its write is sent.
+    /// The pin of the current attempt, unless its write may have committed.
     pin: Option<SourcePin>,
     /// The branches that the current attempt reads.
     branches: MergedBranches,
@@ -241,30 +230,7 @@ impl Merge {
     }
 
     async fn run(mut self) -> Result<MergeResponse> {
-        let mut attempt_count = 0;
-        let result = loop {
-            let result = Box::pin(self.run_attempt(attempt_count)).await;
-            self.database.release_source_pin(self.pin.take()).await;
-            attempt_count += 1;
-            match &result {
-                Err(error) if error.needs_new_plan() && attempt_count < MAX_ATTEMPT_COUNT => {
-                    self.needs_survey |= has_conflict_list(error);
-                }
-                // These conflicts are newer than the survey, and the policy may resolve them.
-                Err(error) if error.needs_new_plan() && has_conflict_list(error) => {
-                    break Err(create_stale_plan_error("commits kept changing the merged rows"));
-                }
-                // A collector can delete a file of a cached snapshot during any attempt.
-                Err(error)
-                    if error.code == ErrorCode::Damaged && attempt_count < MAX_ATTEMPT_COUNT =>
-                {
-                    if let Err(error) = self.database.node().refresh_snapshots().await {
-                        break Err(error);
-                    }
-                }
-                _ => break result,
-            }
-        };
+        let result = self.run_attempts().await;
         let result =
             match (result.map_err(|error| self.branches.restrict_conflicts(error)), &self.job) {
                 (Err(error), Some(job)) => job.settle_failure(error).await.and_then(decode_outcome),
@@ -284,17 +250,56 @@ impl Merge {
         result.map_err(|error| self.database.filter_conflicts(error))
     }
 
-    async fn run_attempt(&mut self, attempt_index: usize) -> Result<(WriteResponse, MergeOutcome)> {
-        let may_adopt = attempt_index < MAX_ADOPTING_ATTEMPT_COUNT;
+    /// A plan becomes stale by a concurrent merge or schema change, or by a commit that it cannot catch
+    /// up with. Its first conflict also takes an attempt.
+    async fn run_attempts(&mut self) -> Result<(WriteResponse, MergeOutcome)> {
+        let (mut rebase, mut attempt_count) =
+            (Rebase::new(&self.database, self.options.clone()), 0);
+        loop {
+            let may_adopt = attempt_count < MAX_ADOPTING_ATTEMPT_COUNT;
+            let result = Box::pin(self.run_attempt(&mut rebase, may_adopt)).await;
+            self.database.release_source_pin(self.pin.take()).await;
+            attempt_count += 1;
+            let mut error = match result {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            };
+            if error.code == ErrorCode::Damaged {
+                // A collector can delete a file of a cached snapshot during any attempt.
+                self.database.node().refresh_snapshots().await?;
+                error = error.with_new_plan_request();
+            } else if !error.needs_new_plan() {
+                return Err(error);
+            } else if has_conflict_list(&error) {
+                // These conflicts are newer than the survey, and the policy may resolve them.
+                self.needs_survey = true;
+                error = create_stale_plan_error("commits kept changing the merged rows");
+            }
+            // A contended merge becomes a job, so that its caller can follow or cancel it.
+            if rebase.needs_lease()
+                && let Err(error) = self.open_job().await
+                && error.code != ErrorCode::Throttled
+            {
+                return self.refuse_plan(error).await;
+            }
+            rebase.begin_new_plan(self.job.as_deref(), error).await?;
+        }
+    }
+
+    async fn run_attempt(
+        &mut self,
+        rebase: &mut Rebase,
+        may_adopt: bool,
+    ) -> Result<(WriteResponse, MergeOutcome)> {
         let (database, mut states) = (self.database.clone(), None);
-        let (mut plan, mut side) = match self.create_plan(&database, &mut states, may_adopt).await {
+        let (plan, side) = match self.create_plan(&database, &mut states, may_adopt).await {
             Ok(planned) => planned,
             Err(error) => return self.refuse_plan(error).await,
         };
-        let mut checked = side.kept.snapshot.clone();
+        let base = side.kept.snapshot.clone();
         if self.is_dry_run {
             let outcome =
-                plan.apply_changes(&mut Transaction::read_only(checked), &Vec::new()).await?;
+                plan.apply_changes(&mut Transaction::read_only(base), &Vec::new()).await?;
             let (version, write_id) =
                 (plan.checked_version, self.options.get_write_id().to_owned());
             return Ok((
@@ -302,52 +307,16 @@ impl Merge {
                 outcome,
             ));
         }
-        // An adopting plan is stale after any commit.
-        let can_catch_up = side.kept_side == KeptSide::Target;
-        let needs_first_catch_up = plan.runs.is_some() || !plan.list_guarded_drops().is_empty();
-        let mut catch_up_count = 0;
-        loop {
-            if catch_up_count > MAX_JOBLESS_CATCH_UP_COUNT
-                && let Err(error) = self.open_job().await
-            {
-                return self.refuse_plan(error).await;
-            }
-            if can_catch_up
-                && (needs_first_catch_up || catch_up_count > 0)
-                && let Err(error) = self.update_plan(&mut plan, &mut side, &mut checked).await
-            {
-                return self.refuse_plan(error).await;
-            }
-            plan.is_starving = match catch_up_count {
-                0 => attempt_index == RESERVING_ATTEMPT_INDEX,
-                _ => catch_up_count.is_multiple_of(RESERVATION_PERIOD),
-            };
-            let (payload, pin) = (Payload::Merge(Box::new(plan.clone())), self.pin.take());
-            match database.submit_with_pin(&self.options, &payload, pin, self.job.as_ref()).await {
-                Err(error)
-                    if can_catch_up
-                        && needs_catch_up(&error)
-                        && catch_up_count < MAX_CATCH_UP_COUNT =>
-                {
-                    catch_up_count += 1;
-                }
-                receipt => return decode_outcome(receipt?),
-            }
+        let mut policy = MergeRebase { plan, side, has_failed: false };
+        let outcome = rebase.rebase_change_set(self.job.as_ref(), base, &mut policy).await;
+        if outcome.as_ref().map_or(rebase.has_undecided_write, |(write, _)| !write.replayed) {
+            // The collector resolves the pin of a write that may have committed.
+            self.pin = None;
         }
-    }
-
-    /// Catches up with the target, after pinning the source again if a refusal has released it.
-    async fn update_plan(
-        &mut self,
-        plan: &mut MergePlan,
-        side: &mut SideChanges<'_>,
-        checked: &mut Snapshot,
-    ) -> Result<()> {
-        if self.pin.is_none() {
-            self.pin = self.pin_source(plan, side.kept_side).await?.map(|(pin, _)| pin);
+        match outcome {
+            Err(error) if policy.has_failed => self.refuse_plan(error).await,
+            outcome => decode_outcome(outcome?),
         }
-        let target = self.database.get_branch(&self.options.branch)?;
-        Box::pin(plan.catch_up(&target, side, checked)).await
     }
 
     /// Answers an attempt whose planning has failed with `error`.

@@ -275,8 +275,6 @@ impl Merge {
             units: UnitHashes::default(),
             modified_rows: Vec::new(),
             outcome: MergeOutcome::default(),
-            is_starving: false,
-            is_in_committer: false,
         };
         Ok((states, plan))
     }

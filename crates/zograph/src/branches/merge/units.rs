@@ -13,15 +13,13 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::{Result, Snapshot, Transaction, format::encode_row};
-use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
+use zograph_graph::{Direction, SortOrder, TableId, TableSchema, run_sorted_lookups};
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer};
 
 use super::{
-    apply::MergePlan,
-    catch_up::request_catch_up,
+    apply::{MergePlan, list_concurrent_keys},
     changes::{Change, SideChanges, TablePlan},
     conflicts::{Conflicts, Sides},
     decisions::{KEY_OVERHEAD_BYTES, RowId, Winner, Winners},
@@ -34,6 +32,9 @@ use crate::branches::{
     lineage::encode_divergence_key,
     state::State,
 };
+use crate::rebase::{
+    ConcurrentChanges, ConflictKeyBuilder, KeyFilter, KeyPart, KeySet, WriteKind, hash_key,
+};
 
 /// The units whose keys are in memory at once.
 const UNIT_GROUP_LENGTH: usize = 32;
@@ -41,8 +42,8 @@ const UNIT_GROUP_LENGTH: usize = 32;
 const KEYS_PER_UNIT: usize = 64;
 /// The memory of the units that one pass over the applied side's changes collects.
 const MAX_PASS_BYTES: usize = 16 << 20;
-/// The size of an [`OwnerFilter`].
-const FILTER_BYTES: usize = 8 << 20;
+/// The capacity of the filter of the owners whose units the kept side has changed.
+const FILTERED_OWNER_COUNT: u64 = 4 << 20;
 /// The entry of [`UnitHashes`] for resolved drops. No table has this ID.
 const RESOLVED_DROPS_ID: TableId = TableId(0);
 
@@ -64,35 +65,11 @@ pub(super) struct UnitChanges {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct UnitHashes(BTreeMap<TableId, BTreeMap<u64, bool>>);
 
-fn hash_owner(key: &[u8]) -> u64 {
-    xxh3_64(key)
-}
-
-/// A superset of some owners: a Bloom filter with one hash function.
-struct OwnerFilter(Vec<u8>);
-
-impl OwnerFilter {
-    fn locate_bit(key: &[u8]) -> (usize, u8) {
-        let hash = hash_owner(key);
-        ((hash / 8) as usize % FILTER_BYTES, 1 << (hash % 8))
-    }
-
-    fn insert_owner(&mut self, key: &[u8]) {
-        let (index, mask) = Self::locate_bit(key);
-        self.0[index] |= mask;
-    }
-
-    fn may_contain_owner(&self, key: &[u8]) -> bool {
-        let (index, mask) = Self::locate_bit(key);
-        self.0[index] & mask != 0
-    }
-}
-
 /// The units of one pass: those in `range` that `filter` may contain. The range shrinks while they
 /// exceed [`MAX_PASS_BYTES`].
 struct UnitPass<'a> {
     range: KeyRange,
-    filter: Option<&'a OwnerFilter>,
+    filter: Option<&'a KeyFilter>,
     units: BTreeMap<Bytes, UnitChanges>,
     byte_count: usize,
 }
@@ -101,7 +78,7 @@ impl UnitPass<'_> {
     /// Returns the unit of `owner`, unless that is outside this pass.
     fn open_unit(&mut self, owner: &[u8]) -> Option<&mut UnitChanges> {
         if self.range.contains(owner)
-            && self.filter.is_none_or(|filter| filter.may_contain_owner(owner))
+            && self.filter.is_none_or(|filter| filter.may_contain_hash(hash_key(owner)))
             && !self.units.contains_key(owner)
         {
             // A copy, so that the key does not keep the row's block in memory.
@@ -148,12 +125,12 @@ impl UnitHashes {
     }
 
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
-        self.insert_hash(table, hash_owner(key), true);
+        self.insert_hash(table, hash_key(key), true);
     }
 
     /// Adds the owner `key`, whose unit has the conflict that `winner` resolves, or none.
     pub(super) fn insert_unit(&mut self, table: TableId, key: &[u8], winner: Option<Winner>) {
-        self.insert_hash(table, hash_owner(key), winner.is_some());
+        self.insert_hash(table, hash_key(key), winner.is_some());
     }
 
     fn insert_hash(&mut self, table: TableId, hash: u64, guards_values: bool) {
@@ -168,7 +145,7 @@ impl UnitHashes {
     pub(super) fn has_resolved_drop(&self, item: DroppedItem) -> bool {
         self.0
             .get(&RESOLVED_DROPS_ID)
-            .is_some_and(|it| it.contains_key(&hash_owner(&encode_row(&item))))
+            .is_some_and(|it| it.contains_key(&hash_key(&encode_row(&item))))
     }
 
     pub(super) fn contains_table(&self, table: TableId) -> bool {
@@ -393,18 +370,18 @@ impl SideChanges<'_> {
     }
 
     /// Returns the rows of `owners` whose units the kept side may have changed. No other can conflict.
-    async fn build_owner_filter(&self, owners: &TablePlan) -> Result<OwnerFilter> {
-        let mut filter = OwnerFilter(vec![0; FILTER_BYTES]);
+    async fn build_owner_filter(&self, owners: &TablePlan) -> Result<KeyFilter> {
+        let mut filter = KeyFilter::with_capacity(FILTERED_OWNER_COUNT);
         for plan in self.list_owned_plans(owners).into_iter().chain([owners]) {
             let mut keys = self.scan_kept_keys(plan).await?;
             while let Some(page) = keys.read_page(PAGE_KEY_COUNT).await? {
                 if plan.get_table().owner.is_none() {
-                    page.keys.iter().for_each(|key| filter.insert_owner(key));
+                    page.keys.iter().for_each(|key| filter.insert_hash(hash_key(key)));
                     tokio::task::yield_now().await;
                     continue;
                 }
                 for row in self.inspect_rows(plan, &page.keys).await? {
-                    row.list_owners().for_each(|owner| filter.insert_owner(owner));
+                    row.list_owners().for_each(|owner| filter.insert_hash(hash_key(owner)));
                 }
             }
         }
@@ -501,7 +478,7 @@ impl MergePlan {
     /// Returns whether the plan or its job has examined the unit of the row `key` of the table `id`.
     async fn has_unit(&self, snapshot: &Snapshot, id: TableId, key: &[u8]) -> Result<bool> {
         let Some(hashes) = self.units.0.get(&id) else { return Ok(false) };
-        if hashes.contains_key(&hash_owner(key)) {
+        if hashes.contains_key(&hash_key(key)) {
             return Ok(true);
         }
         let runs = self.runs.iter().flat_map(|runs| &runs.units);
@@ -510,13 +487,47 @@ impl MergePlan {
         Ok(snapshot.tables().get(&layers, &stored_key, u64::MAX).await?.is_some())
     }
 
-    /// Lists what commits after `checked_version` have changed of the units and rows of `units`, and
-    /// of the owners that the plan changes. `checked` is the snapshot of that version, if available.
+    /// Returns the target's definition of `table`, which decodes its rows, with the owner that the
+    /// result declares.
+    fn find_target_table(&self, table: &TableSchema) -> Option<TableSchema> {
+        let stored = self.target_schema.find_table_by_id(table.id)?;
+        Some(TableSchema { owner: table.owner, ..TableSchema::clone(stored) })
+    }
+
+    /// Adds the writes of the units and rows of `units`.
+    pub(super) fn add_unit_keys(&self, keys: &mut ConflictKeyBuilder) {
+        for table in self.schema.list_tables().iter().filter_map(|it| self.find_target_table(it)) {
+            if let Some(hashes) = self.units.0.get(&table.id) {
+                let set = KeySet::Guarded(table.id);
+                keys.add_key_hashes(set, hashes.keys().copied());
+                keys.add_members(&table, WriteKind::Any, KeyPart::Key, set);
+                for index in (0..2).filter(|_| table.is_edge()) {
+                    let part = KeyPart::Endpoint(Direction::Outgoing, index);
+                    keys.add_members(&table, WriteKind::Any, part, set);
+                }
+            }
+            if let Some(owner) = table.owner.filter(|it| self.units.contains_table(it.table)) {
+                let set = KeySet::Guarded(owner.table);
+                keys.add_members(&table, WriteKind::Any, KeyPart::Owner, set);
+                if find_owner_index(&table).is_some() {
+                    keys.add_members(&table, WriteKind::Any, KeyPart::IndexedOwner, set);
+                } else if !table.has_owner_in_key() {
+                    keys.add_whole_tree(table.get_primary_tree());
+                }
+            }
+        }
+        if let Some(runs) = &self.runs {
+            keys.add_prefixed_run_keys(KeySet::Guarded, &runs.units);
+        }
+    }
+
+    /// Lists what `changes` have changed of the units and rows of `units`, and of the owners that the
+    /// plan changes.
     #[boxed_future]
     pub(super) async fn list_changed_units(
         &self,
+        changes: &ConcurrentChanges,
         transaction: &Transaction,
-        checked: Option<&Snapshot>,
     ) -> Result<BTreeSet<RowId>> {
         let (latest, mut changed_units) = (transaction.snapshot(), BTreeSet::new());
         for table in self.schema.list_tables() {
@@ -525,33 +536,28 @@ impl MergePlan {
             let has_changed_owners = self.schema.list_owned_tables(table.id).next().is_some()
                 && self.tables.iter().any(|plan| plan.get_table().id == table.id);
             let is_guarded = row_hashes.is_some() || owners.is_some() || has_changed_owners;
-            let Some(stored) = self.target_schema.find_table_by_id(table.id).filter(|_| is_guarded)
-            else {
+            let Some(table) = &is_guarded.then(|| self.find_target_table(table)).flatten() else {
                 continue;
             };
-            // The target's definition decodes its rows, whether or not it declares their owners.
-            let table = &TableSchema { owner: table.owner, ..TableSchema::clone(stored) };
-            for keys in self.list_concurrent_keys(transaction, table).await?.chunks(PAGE_KEY_COUNT)
-            {
-                let mut changes = vec![None; keys.len()];
+            let keys =
+                list_concurrent_keys(changes, transaction, table, table.get_primary_tree()).await?;
+            for keys in keys.chunks(PAGE_KEY_COUNT) {
+                let mut planned = vec![None; keys.len()];
                 if has_changed_owners {
-                    changes = self.find_changes(latest, table.id, keys).await?;
+                    planned = self.find_changes(latest, table.id, keys).await?;
                 }
                 let is_changed = |index: usize| {
-                    self.affects_decision(latest, table, &keys[index], changes[index].as_ref())
+                    self.affects_decision(latest, table, &keys[index], planned[index].as_ref())
                 };
                 let rows = keys.iter().zip(run_sorted_lookups(keys.len(), is_changed).await?);
                 changed_units.extend(rows.filter(|it| it.1).map(|it| (table.id, it.0.clone())));
-                if let Some(id) = owners {
-                    let list_owners =
-                        |index: usize| list_owners(table, &keys[index], checked, latest);
-                    let owners = run_sorted_lookups(keys.len(), list_owners).await?;
-                    let owners = Vec::from_iter(BTreeSet::from_iter(owners.concat()));
-                    let has_unit = |index: usize| self.has_unit(latest, id, &owners[index]);
-                    let flags = run_sorted_lookups(owners.len(), has_unit).await?;
-                    let units = owners.into_iter().zip(flags).filter(|it| it.1);
-                    changed_units.extend(units.map(|(owner, _)| (id, owner)));
-                }
+            }
+            if let Some(id) = owners {
+                let owners = list_owners(changes, transaction, table, &keys).await?;
+                let has_unit = |index: usize| self.has_unit(latest, id, &owners[index]);
+                let flags = run_sorted_lookups(owners.len(), has_unit).await?;
+                let units = owners.into_iter().zip(flags).filter(|it| it.1);
+                changed_units.extend(units.map(|(owner, _)| (id, owner)));
             }
         }
         Ok(changed_units)
@@ -571,7 +577,7 @@ impl MergePlan {
             let [from, to, _] = table.split_edge_key(Direction::Outgoing, key)?;
             parts = [key, from, to];
         }
-        let find_guard = |part: &[u8]| self.units.0.get(&table.id)?.get(&hash_owner(part)).copied();
+        let find_guard = |part: &[u8]| self.units.0.get(&table.id)?.get(&hash_key(part)).copied();
         let guard = parts.into_iter().filter_map(find_guard).max();
         let change = change.filter(|change| !change.is_unchanged());
         if guard == Some(true) {
@@ -595,23 +601,40 @@ impl MergePlan {
     }
 }
 
-/// Lists the owners that the row `key` of `table` has in `checked` and in `latest`.
+/// Returns the index that shows the former owner of a moved or deleted row, whose key does not.
+fn find_owner_index(table: &TableSchema) -> Option<SortOrder<'_>> {
+    table.find_owner_order().filter(|_| !table.has_owner_in_key())
+}
+
+/// Lists, in order, the owners whose rows in `table` are among `changes`. `keys` are the changed rows.
 async fn list_owners(
+    changes: &ConcurrentChanges,
+    transaction: &Transaction,
     table: &TableSchema,
-    key: &Bytes,
-    checked: Option<&Snapshot>,
-    latest: &Snapshot,
+    keys: &[Bytes],
 ) -> Result<Vec<Bytes>> {
-    if table.has_owner_in_key() {
-        return Ok(Vec::from_iter(table.extract_owner_key(key, &[])?));
-    }
-    let mut owners = Vec::new();
-    for snapshot in [checked.ok_or_else(|| request_catch_up(table))?, latest] {
-        if let Some(value) =
-            snapshot.get(table.get_primary_tree(), key).await?.and_then(|cell| cell.value)
+    let (mut owners, mut snapshots) = (BTreeSet::new(), vec![&changes.latest]);
+    if let Some(order) = find_owner_index(table) {
+        for entry in
+            list_concurrent_keys(changes, transaction, table, order.get_tree(table)).await?
         {
-            owners.extend(table.extract_owner_key(key, &value)?);
+            owners.insert(order.extract_first_value(table, &entry)?);
         }
+    } else if !table.has_owner_in_key() && !keys.is_empty() {
+        snapshots.push(changes.get_base()?);
     }
-    Ok(owners)
+    for snapshot in snapshots {
+        let read_owner = |index: usize| async move {
+            let value = match table.has_owner_in_key() {
+                true => Some(Bytes::new()),
+                false => {
+                    let cell = snapshot.get(table.get_primary_tree(), &keys[index]).await?;
+                    cell.and_then(|cell| cell.value)
+                }
+            };
+            value.map_or(Ok(None), |value| table.extract_owner_key(&keys[index], &value))
+        };
+        owners.extend(run_sorted_lookups(keys.len(), read_owner).await?.into_iter().flatten());
+    }
+    Ok(Vec::from_iter(owners))
 }

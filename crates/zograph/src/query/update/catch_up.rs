@@ -11,8 +11,8 @@ use zograph_query::{Environment, Limits};
 use zograph_store::boxed_future;
 use zograph_table::{Cell, Entry};
 
-use super::dependents::{convert_limit_error, list_dependent_tables};
 use super::PreparedUpdate;
+use super::dependents::{convert_limit_error, list_dependent_tables};
 use crate::query::ENGINE;
 use crate::query::changed_rows::{measure_cells, read_cells, split_changes};
 use crate::query::payload::decode_statement;

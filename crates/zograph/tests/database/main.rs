@@ -24,5 +24,6 @@ mod page_limits;
 mod queries;
 mod read_progress;
 mod reads;
+mod rebases;
 mod receipts;
 mod schema_merges;

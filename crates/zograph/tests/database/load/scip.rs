@@ -35,7 +35,7 @@ pub(super) fn encode_index(documents: Vec<Document>) -> Vec<u8> {
     index.write_to_bytes().unwrap()
 }
 
-pub(super) fn create_import(documents: Vec<Document>, options: ScipOptions) -> LoadRequest {
+pub(crate) fn create_import(documents: Vec<Document>, options: ScipOptions) -> LoadRequest {
     let content = LoadContent::Scip(create_input("index.scip", encode_index(documents)), options);
     LoadRequest { content, resources: limit_resources(), ..Default::default() }
 }
@@ -49,7 +49,7 @@ pub(crate) async fn import_documents(
 }
 
 /// Adds so many empty files that the import is a job.
-pub(super) fn enlarge_index(mut documents: Vec<Document>) -> Vec<Document> {
+pub(crate) fn enlarge_index(mut documents: Vec<Document>) -> Vec<Document> {
     documents.extend((0..65).map(|index| create_document(&format!("empty/{index}.py"), vec![])));
     documents
 }

@@ -1,6 +1,6 @@
 //! Random statements as jobs, compared with the same statements as ordinary commits.
 
-use zograph::{ErrorCode, Runtime};
+use zograph::Runtime;
 
 use super::update_jobs::{get_version, run_beside_inserts};
 use super::updates::{compare_with_commit, create_graph, run_statement};
@@ -66,17 +66,11 @@ async fn a_random_job_equals_the_ordinary_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_random_job_beside_inserts_is_serialized_after_them_unless_it_has_a_subquery() {
+async fn a_random_job_beside_inserts_is_serialized_after_them() {
     for (seed, scan) in (0..).zip(SCANS) {
         let text = format!("{scan} {}", choose_option(&Runtime::seeded(seed), &SCAN_WRITES));
-        match run_beside_inserts(&text).await {
-            (harness, Ok(response)) => {
-                compare_with_commit(&harness, &text, response.version - 1, Ok(response)).await
-            }
-            (_, Err(error)) => assert!(
-                error.code == ErrorCode::Conflict && scan.contains("(o:N"),
-                "{text}: {error}"
-            ),
-        }
+        let (harness, outcome) = run_beside_inserts(&text).await;
+        let response = outcome.unwrap_or_else(|error| panic!("{text}: {error}"));
+        compare_with_commit(&harness, &text, response.version - 1, Ok(response)).await;
     }
 }

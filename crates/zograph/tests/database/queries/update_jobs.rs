@@ -68,8 +68,8 @@ async fn a_job_treats_deleted_rows_as_a_commit_does() {
 async fn a_job_with_a_subquery_in_an_index_condition_is_not_row_local() {
     let text =
         "MATCH (n:N) WHERE n.v = head(COLLECT { MATCH (o:N) RETURN min(o.v) }) SET n.s = 'min'";
-    let (_, outcome) = run_beside_inserts(text).await;
-    assert_error(outcome, ErrorCode::Conflict, "changed nothing");
+    let (harness, outcome) = run_beside_inserts(text).await;
+    compare_with_commit(&harness, text, outcome.as_ref().unwrap().version - 1, outcome).await;
 }
 
 #[tokio::test(start_paused = true)]

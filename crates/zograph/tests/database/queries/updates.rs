@@ -131,9 +131,8 @@ async fn a_job_has_the_effects_result_and_errors_of_an_ordinary_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_is_serialized_after_concurrent_commits_or_has_a_conflict() {
+async fn a_job_is_serialized_after_concurrent_commits_unless_it_outlasts_a_lease() {
     let statements = ROW_LOCAL_STATEMENTS.into_iter().chain(OTHER_STATEMENTS.into_iter().take(10));
-    let mut conflict_count = 0;
     for (seed, text) in (0..).zip(statements) {
         let (harness, writer) = create_graph(seed).await;
         let (is_done, write_count) = (Cell::new(false), Cell::new(0_u64));
@@ -170,6 +169,7 @@ async fn a_job_is_serialized_after_concurrent_commits_or_has_a_conflict() {
                 get_rows(&writer, &texts[step as usize % texts.len()]).await;
             }
         };
+        let start = tokio::time::Instant::now();
         let (outcome, ()) = tokio::join!(run_job, write);
         assert!(write_count.get() > 4, "{text}");
         match outcome {
@@ -177,13 +177,13 @@ async fn a_job_is_serialized_after_concurrent_commits_or_has_a_conflict() {
                 compare_with_commit(&harness, text, response.version - 1, Ok(response)).await
             }
             Err(error) => {
-                assert!(!ROW_LOCAL_STATEMENTS[..7].contains(&text), "{text}: {error}");
+                assert!(!ROW_LOCAL_STATEMENTS.contains(&text), "{text}: {error}");
                 assert_error(Err::<(), _>(error), ErrorCode::Conflict, "changed nothing");
-                conflict_count += 1;
+                let run_time = start.elapsed() / 6;
+                assert!(run_time > zograph_commit::MAX_LEASE_DURATION, "{text}: {run_time:?}");
             }
         }
     }
-    assert!(conflict_count > 2);
 }
 
 #[tokio::test(start_paused = true)]

@@ -203,12 +203,12 @@ async fn create_observed_database() -> (Harness, Arc<MergeObserver>) {
 async fn committer_leaves_many_concurrent_rows_to_the_job() {
     let (harness, observer) = create_observed_database().await;
     harness.fork("work", "main").await;
-    harness.commit("work", upsert_files("f", JOB_ROW_COUNT, 1)).await;
+    harness.commit("work", upsert_files("f", 21_000, 1)).await;
     let commit = async {
         while observer.0.lock().unwrap().is_empty() {
             sleep(Duration::from_millis(1)).await;
         }
-        harness.commit("main", upsert_files("g", 21_000, 1)).await
+        harness.commit("main", upsert_files("f", 21_000, 1)).await
     };
     let (merged, version) = tokio::join!(biased; harness.merge("work", "main", "fail"), commit);
     assert_eq!(merged.unwrap(), version + 1);
@@ -310,13 +310,12 @@ async fn merge_lands_beside_a_counter_in_the_row_of_an_owner() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn small_merge_that_keeps_catching_up_names_its_job() {
+async fn merge_contended_unit_within(timeout: Duration) -> Result<MergeResponse> {
     let harness = Harness::create_in(Cluster::new(1).connect().0).await;
     harness.run_script("main", &create_base("s@a")).await;
     harness.fork("work", "main").await;
     harness.commit("work", json!([upsert_symbol("s", "a", 1)])).await;
-    let database = harness.open_peer().await.database.with_job_wait_timeout(Duration::from_secs(5));
+    let database = harness.open_peer().await.database.with_job_wait_timeout(timeout);
     let write = async |first_size: u64| {
         sleep(Duration::from_millis(20 * first_size)).await;
         for size in (first_size..).step_by(4) {
@@ -324,10 +323,22 @@ async fn small_merge_that_keeps_catching_up_names_its_job() {
         }
     };
     let request = parse(json!({"source": "work", "on_conflict": "source"}));
-    let error = tokio::select! {
+    tokio::select! {
         biased;
-        result = database.merge_branch(request) => result.unwrap_err(),
+        result = database.merge_branch(request) => result,
         _ = futures::future::join_all((2..6).map(write)) => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_merge_that_keeps_catching_up_names_its_job() {
+    let mut timeout = Duration::ZERO;
+    let error = loop {
+        timeout += Duration::from_millis(250);
+        let error = merge_contended_unit_within(timeout).await.unwrap_err();
+        if error.code != zograph::ErrorCode::OutcomeUnknown {
+            break error;
+        }
     };
     assert_eq!(error.code, zograph::ErrorCode::WriteInProgress, "{error}");
     assert!(error.get_details()["job_id"].is_string());
@@ -470,7 +481,6 @@ async fn merge_contended_unit_slowly() -> (Result<MergeResponse>, Duration) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merge starved")]
 async fn merge_with_slow_checks_lands_beside_writers_of_its_unit() {
     let outcome = merge_contended_unit_slowly().await.0;
     if let Err(error) = &outcome {
@@ -480,7 +490,6 @@ async fn merge_with_slow_checks_lands_beside_writers_of_its_unit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merge blocked a writer")]
 async fn contended_merge_blocks_no_writer() {
     let max_latency = merge_contended_unit_slowly().await.1;
     assert!(max_latency < Duration::from_secs(1), "the merge blocked a writer for {max_latency:?}");

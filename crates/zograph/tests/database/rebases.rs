@@ -1,0 +1,276 @@
+//! Each kind of job beside other commits, with a committer that is slow to evaluate its plan.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde_json::json;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use zograph::load::{LoadMode, LoadOptions};
+use zograph::query::QueryRequest;
+use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
+use zograph_commit::{Counter, Evaluator, Node, Transaction};
+
+use crate::harness::*;
+use crate::load::fixture::create_request;
+use crate::load::scip::{create_document, create_import, create_reference, enlarge_index};
+
+const EVALUATION_DELAY: Duration = Duration::from_millis(400);
+
+/// The branch `work` changes the unit `a`, deletes `gone`, and adds an edge to `target`. It also has
+/// enough other rows for a job.
+const SETUP: [(&str, &str); 2] = [
+    (
+        "main",
+        "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, file STRING, size INT64, OWNED BY File VIA file);
+         CREATE NODE TABLE Item(id INT64 PRIMARY KEY, size INT64);
+         CREATE INDEX ON File(size);
+         UNWIND ['a', 'busy', 'gone', 'target'] AS path CREATE (:File {path: path});
+         CREATE (:Symbol {id: 's', file: 'a'}), (:Symbol {id: 't', file: 'a'})",
+    ),
+    (
+        "work",
+        "MATCH (s:Symbol {id: 's'}) SET s.size = 1;
+         MATCH (f:File {path: 'gone'}) DELETE f;
+         MATCH (a:File {path: 'a'}), (b:File {path: 'target'}) CREATE (a)-[:Imports]->(b);
+         UNWIND range(1, 5100) AS i CREATE (:File {path: 'f' + toString(i), size: i})",
+    ),
+];
+
+#[derive(Clone, Copy, Debug)]
+enum JobKind {
+    Statement(&'static str),
+    Load(&'static str, &'static str, LoadMode),
+    Import,
+    Merge(&'static str),
+}
+
+/// Delays each evaluation that publishes runs, after its reads.
+#[derive(Default)]
+struct SlowEvaluator {
+    delay_started: Notify,
+}
+
+#[async_trait]
+impl Evaluator for SlowEvaluator {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        let result = PayloadEvaluator.evaluate(payload, transaction).await;
+        let has_job = !transaction.snapshot().get_control().jobs.is_empty();
+        if has_job && transaction.list_bulk_edits().next().is_some() {
+            self.delay_started.notify_one();
+            sleep(EVALUATION_DELAY).await;
+        }
+        result
+    }
+}
+
+async fn run_statement(harness: &Harness, branch: &str, text: &str, as_job: bool) -> Result<u64> {
+    let request = QueryRequest { branch: branch.into(), as_job, ..QueryRequest::new(text) };
+    Ok(harness.database.query(request).await?.version)
+}
+
+async fn create_database() -> (Harness, Arc<SlowEvaluator>) {
+    let (store, evaluator) =
+        (Store::in_memory(Runtime::seeded(1)), Arc::<SlowEvaluator>::default());
+    Harness::create_in(store.clone()).await.database.close().await;
+    let node = Node::new(store, evaluator.clone(), NodeOptions::default());
+    let harness = Harness { database: Database::from_node(node) };
+    for (branch, script) in SETUP {
+        if branch != "main" {
+            harness.fork(branch, "main").await;
+        }
+        for text in script.split(';') {
+            run_statement(&harness, branch, text, false).await.unwrap();
+        }
+    }
+    (harness, evaluator)
+}
+
+async fn import_file(harness: &Harness, path: &str, line: i32, is_job: bool) -> Result<u64> {
+    let documents = vec![create_document(path, vec![create_reference("f().", line)])];
+    let documents = if is_job { enlarge_index(documents) } else { documents };
+    let request = create_import(documents, parse(json!({"table_prefix": "Code"})));
+    Ok(harness.database.load(request).await?.version)
+}
+
+async fn run_job(harness: &Harness, kind: JobKind) -> Result<u64> {
+    match kind {
+        JobKind::Statement(text) => {
+            run_statement(harness, "main", text, !text.contains("INDEX")).await
+        }
+        JobKind::Load(table, text, mode) => {
+            let request = create_request(&[(table, text)], LoadOptions { mode, ..<_>::default() });
+            Ok(harness.database.load(request).await?.version)
+        }
+        JobKind::Import => import_file(harness, "a.py", 1, true).await,
+        JobKind::Merge(on_conflict) => harness.merge("work", "main", on_conflict).await,
+    }
+}
+
+/// Runs `work` beside one call of `write` each millisecond. Also returns their highest latency.
+async fn run_beside_writes<T>(
+    work: impl Future<Output = T>,
+    write: impl AsyncFn(i64),
+) -> (T, Duration) {
+    let (is_done, write) = (Cell::new(false), &write);
+    let measure_write = |index| async move {
+        let start = Instant::now();
+        write(index).await;
+        start.elapsed()
+    };
+    let wait_for_turn = |index| async move {
+        sleep(Duration::from_millis(1)).await;
+        index
+    };
+    let indexes = stream::iter((0..).take_while(|_| !is_done.get())).then(wait_for_turn);
+    let latencies = indexes.map(measure_write).buffer_unordered(usize::MAX).collect::<Vec<_>>();
+    let run_work = async {
+        sleep(Duration::from_millis(10)).await;
+        let output = work.await;
+        is_done.set(true);
+        output
+    };
+    let (output, latencies) = tokio::join!(biased; Box::pin(run_work), latencies);
+    (output, latencies.into_iter().max().unwrap())
+}
+
+/// Writes rows of every table of [`SETUP`] but `Item`, between the keys of the jobs.
+async fn write_unrelated_rows(harness: &Harness, index: i64) {
+    let path = format!("f{}x", index % 100);
+    let symbol = upsert("Symbol", json!({"id": path, "file": "busy", "size": index}));
+    let deletion = json!({"op": "delete", "table": "Symbol", "key": {"id": format!("f{}x", (index + 50) % 100)}});
+    let mutations = json!([upsert_file(&path, index), upsert_import(&path, "a"), symbol, deletion]);
+    harness.commit("main", mutations).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_delays_none_of_1000_commits_per_second_to_other_keys() {
+    for kind in [
+        JobKind::Statement("CREATE INDEX ON Item(size)"),
+        JobKind::Statement(
+            "MATCH (f:File) WHERE f.path > 'g' WITH max(f.size) AS size MATCH (a:File {path: 'a'}) SET a.size = size",
+        ),
+        JobKind::Load("File", "path,size\nf1,1\nf50,2\nf99,3\n", LoadMode::Upsert),
+        JobKind::Load("Imports", "from,to\na,busy\n", LoadMode::Insert),
+        JobKind::Import,
+        JobKind::Merge("fail"),
+    ] {
+        let (harness, _) = create_database().await;
+        let add_items = "UNWIND range(0, 10000) AS i CREATE (:Item {id: i, size: i})";
+        run_statement(&harness, "main", add_items, false).await.unwrap();
+        import_file(&harness, "busy.py", 0, false).await.unwrap();
+        let write = async |index| match kind {
+            JobKind::Import => {
+                let row = json!({"path": "repo/busy.py", "repository": "repo", "content_hash": format!("{index}")});
+                harness.commit("main", json!([upsert("CodeFile", row)])).await;
+            }
+            _ => write_unrelated_rows(&harness, index).await,
+        };
+        let (outcome, max_latency) = run_beside_writes(run_job(&harness, kind), write).await;
+        harness.dump("main", Some(outcome.unwrap())).await;
+        assert!(max_latency < EVALUATION_DELAY / 4, "{kind:?} delayed a commit by {max_latency:?}");
+    }
+}
+
+/// The commit arrives while the committer evaluates the plan, so only the conflict keys reveal it.
+#[tokio::test(start_paused = true)]
+async fn a_job_sees_a_conflicting_commit_during_its_evaluation() {
+    let set_owner = "MATCH (f:File {path: 'a'}) SET f.owner = 'x', f.size = 9";
+    let delete_target = "MATCH (f:File {path: 'target'}) DELETE f";
+    let link_gone = |pattern| {
+        format!("MATCH (g:File {{path: 'gone'}}), (b:File {{path: 'busy'}}) CREATE {pattern}")
+    };
+    for (kind, statement) in [
+        (JobKind::Load("File", "path,size\na,1\n", LoadMode::Upsert), set_owner),
+        (JobKind::Load("File", "path\nnew\n", LoadMode::Insert), "CREATE (:File {path: 'new'})"),
+        (JobKind::Load("Imports", "from,to\na,target\n", LoadMode::Upsert), delete_target),
+        (JobKind::Load("Imports", "from,to\ntarget,a\n", LoadMode::Upsert), delete_target),
+        (JobKind::Load("Symbol", "id,file\nu,target\n", LoadMode::Insert), delete_target),
+        (
+            JobKind::Statement(
+                "MATCH (a:File {path: 'a'}), (s:Symbol {id: 's'}) SET s.size = a.size",
+            ),
+            set_owner,
+        ),
+        (JobKind::Merge("fail"), delete_target),
+        (JobKind::Merge("fail"), &link_gone("(g)-[:Imports]->(b)")),
+        (JobKind::Merge("fail"), &link_gone("(b)-[:Imports]->(g)")),
+        (JobKind::Merge("fail"), "CREATE (:Symbol {id: 'u', file: 'gone'})"),
+        (JobKind::Merge("target"), "CREATE (:File {path: 'f7', size: 0})"),
+        (JobKind::Merge("source"), "CREATE (:Symbol {id: 'u', file: 'a'})"),
+        (JobKind::Merge("source"), "MATCH (s:Symbol {id: 't'}) SET s.size = 2"),
+        (JobKind::Merge("source"), "MATCH (s:Symbol {id: 't'}) SET s.file = 'target'"),
+        (JobKind::Merge("source"), "MATCH (s:Symbol {id: 't'}) DELETE s"),
+    ] {
+        let (harness, evaluator) = create_database().await;
+        let commit = async {
+            evaluator.delay_started.notified().await;
+            run_statement(&harness, "main", statement, false).await.unwrap()
+        };
+        let work = futures::future::join(run_job(&harness, kind), commit);
+        // These make the job compute its keys, instead of depending on whole tables.
+        let write = async |_| write_unrelated_rows(&harness, 0).await;
+        let ((outcome, commit_version), _) = run_beside_writes(work, write).await;
+        assert!(outcome.as_ref().ok().is_none_or(|&version| version > commit_version));
+
+        let (serial, _) = create_database().await;
+        write_unrelated_rows(&serial, 0).await;
+        run_statement(&serial, "main", statement, false).await.unwrap();
+        let [actual, expected] =
+            [outcome, run_job(&serial, kind).await].map(|it| it.err().map(|error| error.code));
+        assert_eq!(actual, expected, "{kind:?} beside {statement}");
+        let (actual, expected) =
+            (harness.dump("main", None).await, serial.dump("main", None).await);
+        assert!(actual == expected, "{kind:?} beside {statement}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_lands_beside_1000_commits_per_second_to_its_own_keys() {
+    for kind in [
+        JobKind::Statement("MATCH (s:Symbol {id: 's'}), (a:File {path: 'a'}) SET a.size = s.size"),
+        JobKind::Load("Symbol", "id,file\ns,a\n", LoadMode::Upsert),
+        JobKind::Merge("source"),
+    ] {
+        let (harness, _) = create_database().await;
+        let write = async |index| {
+            let row = json!({"id": "s", "file": "a", "size": index});
+            let outcome = harness.try_commit("main", json!([upsert("Symbol", row)])).await;
+            assert!(outcome.err().is_none_or(|error| error.code == zograph::ErrorCode::Throttled));
+        };
+        let write_other_keys = async |index| write_unrelated_rows(&harness, index).await;
+        let work = run_beside_writes(run_job(&harness, kind), write);
+        let ((outcome, _), max_latency) = run_beside_writes(work, write_other_keys).await;
+        harness.dump("main", Some(outcome.unwrap())).await;
+        assert!(max_latency < EVALUATION_DELAY / 4, "{kind:?} delayed a commit by {max_latency:?}");
+    }
+}
+
+/// Any other statement would be refused until it takes a lease.
+#[tokio::test(start_paused = true)]
+async fn a_row_local_statement_delays_inserts_into_its_table_by_one_evaluation_without_a_refusal() {
+    for text in [
+        "WITH 1 AS size MATCH (i:Item) SET i.size = size",
+        "WITH 1 AS size MATCH (i:Item) WHERE i.size = size SET i.size = 2",
+        "MATCH (i:Item) WITH i AS j SET j.size = 2",
+        "MATCH (i:Item) WHERE i.size IN [x IN range(0, 2) | x + 1] SET i.size = 9",
+    ] {
+        let (harness, _) = create_database().await;
+        let insert_item = async |id| {
+            _ = harness.commit("main", json!([upsert("Item", json!({"id": id, "size": 1}))])).await
+        };
+        let job = run_job(&harness, JobKind::Statement(text));
+        let (outcome, max_latency) = run_beside_writes(job, insert_item).await;
+        outcome.unwrap();
+        assert!(max_latency < EVALUATION_DELAY * 5 / 4, "{text}: {max_latency:?}");
+        assert_eq!(
+            harness.database.node().get_statistics().get_count(Counter::Conflicts),
+            0,
+            "{text}"
+        );
+    }
+}

@@ -1,14 +1,11 @@
-"""Update jobs that cannot make progress."""
+"""Update jobs beside commits that change what they read."""
 
 import asyncio
 import random
 
-import pytest
-
 from support import TRANSIENT_OUTCOMES, check_behavior, create_table, create_upsert
 
 
-@pytest.mark.known_issue
 async def test_update_job_lands_while_rows_that_it_reads_change(cluster):
     row_count = 50_000
     await cluster.start_emulator("s3-express")

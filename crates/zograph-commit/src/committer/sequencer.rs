@@ -194,7 +194,9 @@ impl Sequencer {
                 evaluation.decline(Error::new(ErrorCode::Throttled, message));
                 return self.finish_request(queued, evaluation);
             }
-            if validity == Validity::Unknown && evaluation.meter.is_heavy() {
+            // A light evaluation is repeated once. If it is slow, checkpoints could overtake every one.
+            let is_slow = evaluation.meter.is_heavy() || queued.loss_count > 0;
+            if validity == Validity::Unknown && is_slow {
                 // The check reads the speculative state.
                 self.flush_group();
                 let check = self.committer.start_check(&queued, evaluation);

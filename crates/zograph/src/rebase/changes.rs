@@ -116,6 +116,13 @@ impl ConcurrentChanges {
         transaction: &Transaction,
         tree: TreeId,
     ) -> Result<ChangeScanner<'_>> {
+        if self.is_in_committer
+            && self.keys.is_deferred
+            && self.latest.get_tree_version(tree) > self.base_version
+        {
+            // The job computes its filter, so that it does not make every writer of `tree` wait.
+            return Err(request_catch_up());
+        }
         transaction.watch_writes(tree, self.keys.clone());
         self.start_scan(tree, Arc::clone(&self.keys))
     }

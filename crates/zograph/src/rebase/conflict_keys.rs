@@ -80,6 +80,8 @@ struct TreeRules {
 pub(super) struct ConflictKeys {
     trees: BTreeMap<TreeId, TreeRules>,
     filter: Arc<KeyFilter>,
+    /// `filter` contains every key only because the job has seen no concurrent write yet.
+    pub(super) is_deferred: bool,
 }
 
 /// Returns the hash that an entry of a run adds to the filter, if any.
@@ -316,8 +318,10 @@ impl ConflictKeyBuilder {
         let key_count = run_key_counts.sum::<u64>() + hashes.len() as u64 + SPARE_KEY_COUNT;
         let byte_count: u64 = runs.values().map(|(run, _)| run.stored_bytes()).sum();
         let is_needed = has_changes || is_contended || runs.is_empty() || cache.capacity > 0;
-        if !is_needed || key_count > MAX_KEY_COUNT || byte_count > MAX_SCANNED_BYTES {
-            return Ok(Arc::new(ConflictKeys { trees, filter: Arc::default() }));
+        let is_too_large = key_count > MAX_KEY_COUNT || byte_count > MAX_SCANNED_BYTES;
+        if !is_needed || is_too_large {
+            let (filter, is_deferred) = (Arc::default(), !is_too_large);
+            return Ok(Arc::new(ConflictKeys { trees, filter, is_deferred }));
         }
         if key_count > 2 * cache.capacity {
             let filter = Arc::new(KeyFilter::with_capacity(key_count));
@@ -338,7 +342,7 @@ impl ConflictKeyBuilder {
         futures::future::try_join_all(tasks).await?;
         cache.filter = Arc::new(std::mem::take(&mut filter.lock()));
         cache.inserted_runs.extend(new_runs);
-        Ok(Arc::new(ConflictKeys { trees, filter: Arc::clone(&cache.filter) }))
+        Ok(Arc::new(ConflictKeys { trees, filter: Arc::clone(&cache.filter), is_deferred: false }))
     }
 }
 

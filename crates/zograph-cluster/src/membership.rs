@@ -132,7 +132,7 @@ impl Cluster {
     }
 
     async fn forward_changes(&self, peer: &Peer, changes: &BTreeSet<Change>) {
-        let context = WorkContext::new(Priority::Read, CALL_TIMEOUT);
+        let context = WorkContext::new(Priority::Commit, CALL_TIMEOUT);
         // The call records a failure in `peer`.
         let _ = self.call::<ForwardChanges>(peer, context, changes).await;
     }

@@ -33,6 +33,10 @@ pub enum Lane {
     LargeReads,
     /// The calls whose delay causes a takeover.
     Heartbeats,
+    /// The service calls of [`Priority::Read`](crate::Priority). The threads of commits do not run them.
+    ReadServices,
+    /// The same for [`Priority::Background`](crate::Priority).
+    BackgroundServices,
 }
 
 /// Why a call has no response.

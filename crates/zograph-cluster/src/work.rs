@@ -20,7 +20,8 @@ pub enum Priority {
 /// Accompanies each call to a peer.
 #[derive(Clone, Copy, Debug)]
 pub struct WorkContext {
-    /// Calls of different priorities use different connections.
+    /// Calls of different priorities use different connections, and only those of commits run on
+    /// the peer's commit threads.
     pub priority: Priority,
     /// When the call fails, if it has no response.
     pub deadline: Instant,
@@ -35,8 +36,8 @@ impl WorkContext {
     pub(crate) fn get_lane(&self) -> Lane {
         match self.priority {
             Priority::Commit => Lane::Commits,
-            Priority::Read => Lane::Reads,
-            Priority::Background => Lane::LargeReads,
+            Priority::Read => Lane::ReadServices,
+            Priority::Background => Lane::BackgroundServices,
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::oneshot;
+use zograph_cluster::Priority;
 
 use crate::{MemoryBudget, MemoryClass, Reservation, Result};
 
@@ -42,6 +43,14 @@ tokio::task_local! {
 /// Runs `read`, whose large blocks and values count in `class` instead of [`MemoryClass::Rows`].
 pub fn run_with_row_class<T>(class: MemoryClass, read: impl FnOnce() -> T) -> T {
     ROW_CLASS.sync_scope(class, read)
+}
+
+/// Returns the priority of the calling task's reads, which follows from their class.
+pub(crate) fn get_read_priority() -> Priority {
+    match ROW_CLASS.try_get() {
+        Ok(MemoryClass::SmallWrite) => Priority::Commit,
+        _ => Priority::Read,
+    }
 }
 
 /// Returns the class of a block or value of `byte_count` that the calling task reads.

@@ -13,7 +13,7 @@ use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment
 use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, choose_row_class};
 use crate::partial_output::UploadedKeys;
 use crate::run::{Manifest, ManifestLocation};
-use crate::shared_cache::{Chunk, SharedCacheState};
+use crate::shared_cache::{Chunk, SharedCache, SharedCacheState};
 use crate::{
     CacheStatistics, DiskCache, FileId, KeyRange, MemoryBudget, MemoryClass, Result, Run,
     compute_default_memory_bytes,
@@ -143,12 +143,13 @@ impl TableStore {
     /// the file, which includes them, from the store.
     async fn read_extents(
         &self,
+        shared: Option<SharedCache>,
         chunk: Chunk,
         extents: &[Extent],
         part: Chunk,
     ) -> Result<FileSlice> {
         // A scan that began without peers may have requested blocks beyond the chunk.
-        match self.find_shared_cache().filter(|_| part.get_range().end <= chunk.get_range().end) {
+        match shared.filter(|_| part.get_range().end <= chunk.get_range().end) {
             Some(shared) => shared.read_extents(chunk, part, extents).boxed().await,
             None => self.read_from_store(part).await,
         }
@@ -165,10 +166,10 @@ impl TableStore {
     ) -> Load<T> {
         let (load, promise) = self.0.cache.claim(chunk.file, &extent);
         if let Some(promise) = promise {
-            let tables = self.clone();
+            let (tables, shared) = (self.clone(), self.find_shared_cache());
             let task = async move {
                 let part = Chunk::new(chunk.file, read_offset..extent.get_range().end);
-                let slice = tables.read_extents(chunk, &[extent], part).await;
+                let slice = tables.read_extents(shared, chunk, &[extent], part).await;
                 promise.complete(slice.and_then(|slice| decode(&tables, &slice)));
             };
             self.runtime().spawn(task).detach();
@@ -298,7 +299,7 @@ impl TableStore {
         if blocks.is_empty() {
             return;
         }
-        let tables = self.clone();
+        let (tables, shared) = (self.clone(), self.find_shared_cache());
         let sizes = blocks.iter().map(|(handle, _)| handle.memory_bytes as usize);
         let large_bytes: usize = sizes.filter(|&size| size >= MIN_COUNTED_BLOCK_BYTES).sum();
         let large_class = (large_bytes > 0).then(|| choose_row_class(large_bytes));
@@ -319,8 +320,12 @@ impl TableStore {
                 }
             };
             let extents = Vec::from_iter(blocks.iter().map(|(handle, _)| handle.extent));
-            let read =
-                tables.read_extents(chunk, &extents, Chunk::from_extents(chunk.file, &extents));
+            let read = tables.read_extents(
+                shared,
+                chunk,
+                &extents,
+                Chunk::from_extents(chunk.file, &extents),
+            );
             let slice = tables.read_through_disk(chunk.file, &extents, read.boxed()).await;
             let memory_bytes: u64 = blocks.iter().map(|(it, _)| u64::from(it.memory_bytes)).sum();
             let decode = move || {

@@ -24,7 +24,7 @@ use zograph_commit::{Error, ErrorCode, Result};
 use super::frames::{
     Frame, FrameReader, QueuedFrame, READ_TIMEOUT, get_permit_count, write_frames,
 };
-use super::handshake::{PeerSecret, Proofs, answer_upgrade};
+use super::handshake::{PeerSecret, Proofs, answer_upgrade, is_urgent_connection};
 use crate::tls::{ChannelBinding, Stream};
 
 /// Connections are not read while the running calls of all peers occupy this many bytes.
@@ -34,7 +34,7 @@ const MAX_RUNNING_BYTES: usize = 512 << 20;
 pub(crate) struct PeerAcceptor {
     secret: Arc<PeerSecret>,
     handler: Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>,
-    /// Runs the connections and their calls.
+    /// Runs the urgent connections and their calls. The others stay on the runtime that accepts them.
     runtime: Handle,
     capacity: Arc<Semaphore>,
     connections: TaskTracker,
@@ -73,7 +73,10 @@ impl PeerAcceptor {
                 tracing::debug!(%error, "incoming peer connection ended");
             }
         };
-        self.connections.spawn_on(serve, &self.runtime);
+        match is_urgent_connection(request.headers()) {
+            true => self.connections.spawn_on(serve, &self.runtime),
+            false => self.connections.spawn(serve),
+        };
         Ok(response)
     }
 

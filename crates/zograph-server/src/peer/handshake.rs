@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
-use zograph_cluster::{Cluster, WeakCluster};
+use zograph_cluster::{Cluster, Lane, WeakCluster};
 use zograph_store::Store;
 
 use super::store_proof::StoreProof;
@@ -35,6 +35,8 @@ pub(crate) const PEER_PATH: &str = "/v1/peer";
 const PROTOCOL: &str = "zograph-peer/4";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
+/// `false` if no commit waits for the calls of the connection.
+const URGENT_HEADER: &str = "zograph-urgent";
 const SECRET_KEY: &str = "access/peer-secret";
 
 /// After this time a process exits and leaves its store proof to the collector.
@@ -173,6 +175,11 @@ fn parse_header(headers: &HeaderMap, name: &str) -> io::Result<[u8; 32]> {
     Ok(bytes)
 }
 
+/// Whether the connection that an upgrade request with `headers` opens belongs on the commit threads.
+pub(super) fn is_urgent_connection(headers: &HeaderMap) -> bool {
+    headers.get(URGENT_HEADER).is_none_or(|value| value != "false")
+}
+
 /// Returns the server's response to an upgrade request with `headers`.
 pub(super) fn answer_upgrade(
     secret: &[u8; 32],
@@ -202,6 +209,7 @@ pub(super) async fn connect_to_peer(
     claim: StoreClaim,
     rejected_peer_nonce: Option<u64>,
     address: &str,
+    lane: Lane,
 ) -> io::Result<Option<(TokioIo<Upgraded>, StoreClaim)>> {
     let tls_authority = address.strip_prefix("https://");
     let authority = tls_authority.unwrap_or(address);
@@ -213,8 +221,10 @@ pub(super) async fn connect_to_peer(
     };
 
     let nonce = rand::random();
+    let is_urgent = !matches!(lane, Lane::ReadServices | Lane::BackgroundServices);
     let request = Request::get(PEER_PATH)
         .header(header::HOST, authority)
+        .header(URGENT_HEADER, is_urgent.to_string())
         .header(header::CONNECTION, "upgrade")
         .header(header::UPGRADE, PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))

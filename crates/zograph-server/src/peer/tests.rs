@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::{Barrier, mpsc};
 use tokio_util::task::AbortOnDropHandle;
-use zograph_commit::{Transport, TransportError};
+use zograph_commit::{Lane, Transport, TransportError};
 use zograph_store::{Runtime, Store};
 
 use super::frames::{Frame, FrameReader, write_frames};
@@ -78,6 +78,19 @@ async fn concurrent_calls_get_their_own_replies() {
     let calls = requests.iter().map(|request| transport.call(&peer.address, request.clone()));
     let replies: Vec<_> = join_all(calls).await.into_iter().map(Result::unwrap).collect();
     assert!(replies == requests);
+}
+
+#[tokio::test]
+async fn service_calls_of_reads_stay_off_the_commit_threads() {
+    let pool = CommitPool::start().unwrap();
+    let get_thread_name =
+        |_| async { Bytes::from(std::thread::current().name().unwrap().to_owned()) };
+    let peer = Peer::start_on(pool.get_handle(), None, get_thread_name).await;
+    let transport = peer.create_transport();
+    for lane in [Lane::Commits, Lane::ReadServices, Lane::BackgroundServices] {
+        let thread_name = transport.call_in_lane(&peer.address, lane, Bytes::new()).await.unwrap();
+        assert_eq!(thread_name == "commit", lane == Lane::Commits, "{lane:?}");
+    }
 }
 
 #[tokio::test]

@@ -148,8 +148,13 @@ impl ConnectionTask {
                 tracing::warn!(%error, "cannot read the peer secret or write the store proof");
                 TransportError::Failed
             })?;
-            let connect =
-                connect_to_peer(secret, self.secret.create_claim(nonce), rejected_peer_nonce, peer);
+            let connect = connect_to_peer(
+                secret,
+                self.secret.create_claim(nonce),
+                rejected_peer_nonce,
+                peer,
+                self.route.lane,
+            );
             match timeout(CONNECT_TIMEOUT, connect).await.map_err(io::Error::from).flatten() {
                 Ok(Some((stream, claim))) if self.secret.is_listed_member(claim) => {
                     return Ok(stream);
@@ -219,7 +224,8 @@ impl Transport for PeerTransport {
     async fn call_in_lane(&self, address: &str, lane: Lane, request: Bytes) -> Reply {
         check_payload_length(request.len()).map_err(|_| TransportError::Failed)?;
         let (reply_sender, reply) = oneshot::channel();
-        let is_for_large_calls = request.len() > MAX_SMALL_CALL_BYTES;
+        let is_for_large_calls =
+            request.len() > MAX_SMALL_CALL_BYTES || lane == Lane::BackgroundServices;
         let call = self.register_call(
             Route { address: address.to_owned(), lane, is_for_large_calls },
             reply_sender,

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use zograph_cluster::{Peer, Service};
+use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::run_hedged;
 
 use super::owner::{ChunkTarget, ReadExtent};
-use super::{Chunk, SharedCache, create_context};
+use super::{Chunk, SharedCache};
 use crate::Result;
 use crate::format::{Extent, FileSlice};
 
@@ -19,6 +19,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const RETRY_DELAY_IN_HEDGES: u32 = 4;
 /// As long as the store's own timeout, so that a slow store does not make the owners look failed.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
+/// A larger response uses another connection than lookups do.
+const MAX_SMALL_RESPONSE_BYTES: u64 = 64 << 10;
 /// Only a very large row or index makes a larger chunk, and its transfer would delay the others.
 pub(super) const MAX_CHUNK_BYTES: u64 = 4 << 20;
 
@@ -100,7 +102,9 @@ impl SharedCache {
         request: &S::Request,
     ) -> Option<S::Response> {
         self.state.counters.calls.fetch_add(1, Relaxed);
-        let context = create_context(byte_count, CALL_TIMEOUT);
+        let is_small = byte_count <= MAX_SMALL_RESPONSE_BYTES;
+        let priority = if is_small { self.priority } else { Priority::Background };
+        let context = WorkContext::new(priority, CALL_TIMEOUT);
         let response = self.state.cluster.call::<S>(peer, context, request).await;
         response.ok().inspect(|_| self.state.budget.record_success())
     }

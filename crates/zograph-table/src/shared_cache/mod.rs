@@ -16,11 +16,10 @@ mod transfer;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use serde::Serialize;
 use tokio::sync::Semaphore;
-use zograph_cluster::{CacheGroup, Cluster, Priority, Service, WorkContext};
+use zograph_cluster::{CacheGroup, Cluster, Priority, Service};
 use zograph_store::RetryBudget;
 
 pub(crate) use self::chunk::Chunk;
@@ -28,13 +27,12 @@ use self::excerpt::{LookupKeys, QueuedLookups};
 use self::frequency::FrequencyTable;
 use self::owner::ReadExtent;
 use self::transfer::{INITIAL_HANDOVER_CREDIT, ReadChunk, StoreChunk};
+use crate::memory::get_read_priority;
 use crate::{TableOptions, TableStore};
 
 /// Further misses of an owner read only their extents, so that filling an empty cache leaves
 /// bandwidth for commits.
 const MAX_CHUNK_LOAD_COUNT: usize = 8;
-/// A larger transfer uses another connection than lookups do.
-const MAX_SMALL_TRANSFER_BYTES: u64 = 64 << 10;
 
 /// What one process has done for, and through, the shared cache.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -83,6 +81,8 @@ pub(crate) struct SharedCache {
     tables: TableStore,
     state: Arc<SharedCacheState>,
     group: Arc<CacheGroup>,
+    /// That of the task that has created this handle.
+    priority: Priority,
 }
 
 impl TableStore {
@@ -147,12 +147,11 @@ impl TableStore {
 impl SharedCache {
     fn from_tables(tables: &TableStore) -> Option<Self> {
         let state = tables.0.shared_cache.get()?.clone();
-        Some(Self { tables: tables.clone(), group: state.cluster.get_cache_group(), state })
+        Some(Self {
+            tables: tables.clone(),
+            group: state.cluster.get_cache_group(),
+            state,
+            priority: get_read_priority(),
+        })
     }
-}
-
-/// Returns the context of a call that transfers about `byte_count`.
-fn create_context(byte_count: u64, timeout: Duration) -> WorkContext {
-    let is_small = byte_count <= MAX_SMALL_TRANSFER_BYTES;
-    WorkContext::new(if is_small { Priority::Read } else { Priority::Background }, timeout)
 }

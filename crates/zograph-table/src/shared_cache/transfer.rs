@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::timeout;
-use zograph_cluster::{Peer, Service};
+use zograph_cluster::{Peer, Priority, Service, WorkContext};
 
 use super::caller::MAX_CHUNK_BYTES;
 use super::owner::StoredBytes;
-use super::{Chunk, SharedCache, create_context};
+use super::{Chunk, SharedCache};
 use crate::TableStore;
 use crate::cache::ItemKey;
 
@@ -85,7 +85,7 @@ impl SharedCache {
             let transfer = read_chunk(chunk);
             async move {
                 let Some((peer, bytes)) = transfer else { return Ok(true) };
-                let context = create_context(chunk.get_length(), TRANSFER_TIMEOUT);
+                let context = WorkContext::new(Priority::Background, TRANSFER_TIMEOUT);
                 self.state.cluster.call::<StoreChunk>(peer, context, &(chunk, bytes)).await
             }
         };
@@ -113,7 +113,7 @@ impl SharedCache {
     pub(super) async fn read_from_previous_owner(&self, chunk: Chunk) -> Option<Bytes> {
         let credit = &self.state.handover_credit;
         let peer = (credit.load(Relaxed) > 0).then(|| self.find_other_member(chunk))??;
-        let context = create_context(chunk.get_length(), TRANSFER_TIMEOUT);
+        let context = WorkContext::new(Priority::Background, TRANSFER_TIMEOUT);
         let call = self.state.cluster.call::<ReadChunk>(peer, context, &chunk);
         let response = timeout(self.compute_hedge_delay(), call).await;
         let Ok(Ok(Some(bytes))) = response else {

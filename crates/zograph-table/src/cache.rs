@@ -106,7 +106,8 @@ type RowKey = (RunId, u64);
 #[derive(Clone)]
 struct CachedRow {
     key: Bytes,
-    cell: Cell,
+    /// `None` if the run has no entry of the key.
+    cell: Option<Cell>,
 }
 
 #[derive(Clone)]
@@ -126,7 +127,8 @@ impl Weighter<ItemKey, Item> for MemoryWeighter {
 
 impl Weighter<RowKey, CachedRow> for MemoryWeighter {
     fn weight(&self, _: &RowKey, row: &CachedRow) -> u64 {
-        (row.key.len() + row.cell.value.as_ref().map_or(0, Bytes::len) + ROW_OVERHEAD_BYTES) as u64
+        let value = row.cell.as_ref().and_then(|cell| cell.value.as_ref());
+        (row.key.len() + value.map_or(0, Bytes::len) + ROW_OVERHEAD_BYTES) as u64
     }
 }
 
@@ -280,7 +282,7 @@ impl Cache {
         self.extents.insert(ItemKey::Listing(range_hash), Arc::new(listing));
     }
 
-    pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Cell> {
+    pub(crate) fn get_row(&self, run: RunId, key: &[u8], hash: u64) -> Option<Option<Cell>> {
         let row = self.rows.get(&(run, hash)).filter(|row| row.key == key)?;
         self.count_hit();
         Some(row.cell)
@@ -295,8 +297,13 @@ impl Cache {
         let mut value = Bytes::from([row.key, value].concat());
         let key = value.split_to(row.key.len());
         let cell = Cell { value: row.value.map(|_| value), version: row.version };
-        self.rows.insert((run, hash), CachedRow { key, cell: cell.clone() });
+        self.rows.insert((run, hash), CachedRow { key, cell: Some(cell.clone()) });
         cell
+    }
+
+    /// Records that `run` has no entry of `key`.
+    pub(crate) fn insert_absent_key(&self, run: RunId, key: &[u8], hash: u64) {
+        self.rows.insert((run, hash), CachedRow { key: Bytes::copy_from_slice(key), cell: None });
     }
 
     pub(crate) fn count_miss(&self) {

@@ -114,8 +114,8 @@ impl<'a> CachedRunReader<'a> {
             return Some(false);
         }
         if run.stored_bytes() > cache.get_extent_capacity() / MIN_CACHED_RUN_COUNT {
-            visit(cache.get_row(run.id(), key, hash)?.value.as_deref());
-            return Some(true);
+            let cell = cache.get_row(run.id(), key, hash)?;
+            return Some(cell.inspect(|cell| visit(cell.value.as_deref())).is_some());
         }
         let Some(handle) = index.blocks.get(index.block_keys.count_keys_below(key)) else {
             return Some(false);

@@ -1,5 +1,7 @@
 //! Point lookups.
 
+use std::pin::{Pin, pin};
+
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, TryStreamExt};
@@ -26,11 +28,15 @@ impl TableStore {
     ) -> Result<Option<Cell>> {
         let hash = hash_key(key);
         for (index, layer) in layers.iter().enumerate() {
-            match self.get_in_layer(layer, key, hash, max_version).now_or_never().transpose()? {
+            let mut lookup = pin!(self.get_in_layer(layer, key, hash, max_version));
+            match lookup.as_mut().now_or_never().transpose()? {
                 Some(None) => {}
                 Some(cell) => return Ok(cell),
                 None => {
-                    return self.get_concurrently(&layers[index..], key, hash, max_version).await;
+                    let lower_layers = &layers[index + 1..];
+                    return self
+                        .get_concurrently(lookup, lower_layers, key, hash, max_version)
+                        .await;
                 }
             }
         }
@@ -98,14 +104,17 @@ impl TableStore {
         Ok(sizes)
     }
 
+    /// Continues the `pending` lookup together with those in the `layers` below it.
     async fn get_concurrently(
         &self,
+        pending: Pin<&mut (dyn Future<Output = Result<Option<Cell>>> + Send + '_)>,
         layers: &[Layer],
         key: &[u8],
         hash: u64,
         max_version: u64,
     ) -> Result<Option<Cell>> {
         let mut lookups = FuturesOrdered::new();
+        lookups.push_back(pending.left_future().right_future());
         for layer in layers {
             let mut lookup = Box::pin(self.get_in_layer(layer, key, hash, max_version));
             match (&mut lookup).now_or_never() {
@@ -115,7 +124,7 @@ impl TableStore {
                     lookups.push_back(std::future::ready(result).left_future());
                     break;
                 }
-                None => lookups.push_back(lookup.right_future()),
+                None => lookups.push_back(lookup.right_future().right_future()),
             }
         }
         while let Some(cell) = lookups.try_next().await? {
@@ -143,7 +152,7 @@ impl TableStore {
     async fn get_in_run(&self, run: &Run, key: &[u8], hash: u64) -> Result<Option<Cell>> {
         let cache = &self.0.cache;
         if let Some(cell) = cache.get_row(run.id(), key, hash) {
-            return Ok(Some(cell));
+            return Ok(cell);
         }
         let manifest = self.load_manifest(run).await?;
         let Some(entry) = manifest.find_entry(key).map(|index| &manifest.entries[index]) else {
@@ -161,8 +170,14 @@ impl TableStore {
         let Some(handle) = index.blocks.get(index.block_keys.count_keys_below(key)) else {
             return Ok(None);
         };
-        let block = self.load_row(&entry.fragment, &index, handle, key).await?;
+        // The row cache replaces an excerpt, since it is denser and is searched first.
+        let (load, excerpt_key) = self.load_row(&entry.fragment, &index, handle, key);
+        let block = load.await?;
         let Ok(row_index) = block.keys.search(key) else {
+            if let Some(excerpt_key) = &excerpt_key {
+                cache.insert_absent_key(run.id(), key, hash);
+                cache.remove(excerpt_key);
+            }
             // No lookup waits for a filter. It is loaded once an absent key shows its use, so the
             // filters of runs that hold nearly every requested key take no cache space.
             if filter.is_none()
@@ -179,6 +194,8 @@ impl TableStore {
             let value = row.value.map(|value| self.0.memory.copy_value(value)).transpose()?;
             return Ok(Some(Cell { value, version }));
         }
-        Ok(Some(cache.insert_row(run.id(), hash, row)))
+        let cell = cache.insert_row(run.id(), hash, row);
+        excerpt_key.inspect(|key| cache.remove(key));
+        Ok(Some(cell))
     }
 }

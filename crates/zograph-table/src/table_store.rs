@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use zograph_store::{Runtime, Store};
 
-use crate::cache::{Cache, CacheFill, Cacheable, Load, Promise};
+use crate::cache::{Cache, CacheFill, Cacheable, ItemKey, Load, Promise};
 use crate::format::{Block, BlockHandle, BloomFilter, Extent, FileSlice, Fragment, FragmentIndex};
 use crate::memory::{Handover, MIN_COUNTED_BLOCK_BYTES, choose_row_class};
 use crate::partial_output::UploadedKeys;
@@ -241,28 +241,29 @@ impl TableStore {
         });
     }
 
-    /// Loads a block that has the row of `key` if the block of `handle` does.
+    /// Loads a block that has the row of `key` if the block of `handle` does. If it is an excerpt,
+    /// also returns its key in the cache.
     pub(crate) fn load_row(
         &self,
         fragment: &Fragment,
         index: &FragmentIndex,
         handle: &BlockHandle,
         key: &[u8],
-    ) -> Load<Block> {
+    ) -> (Load<Block>, Option<ItemKey>) {
         if let Some(block) = self.0.cache.get(fragment.file, &handle.extent) {
             self.0.cache.count_hit();
-            return Load::Ready(block);
+            return (Load::Ready(block), None);
         }
         let chunk = fragment.find_block_chunk(index, handle, self.0.options.chunk_bytes);
-        let shared = self.find_shared_cache();
-        if let Some(load) =
-            shared.and_then(|it| it.load_excerpt(chunk, handle, KeyRange::from_key(key)))
+        if let Some(shared) = self.find_shared_cache()
+            && let range = Arc::new(KeyRange::from_key(key))
+            && let Some(load) = shared.load_excerpt(chunk, handle, range.clone())
         {
-            return load;
+            return (load, Some(ItemKey::Excerpt(chunk.file, handle.extent.offset, range)));
         }
         let (load, promise) = self.claim_block(chunk.file, handle);
         self.fetch_blocks(chunk, promise.into_iter().map(|promise| (*handle, promise)).collect());
-        load
+        (load, None)
     }
 
     pub(crate) fn claim_block(

@@ -294,8 +294,9 @@ impl BlockReader {
                 }
             }
             let is_short = blocks.len() == 1 && fragment.start_key.is_some() && range.end.is_some();
-            let load_excerpt =
-                |shared: SharedCache| shared.load_excerpt(chunk, &blocks[0], range.copy_bounds());
+            let load_excerpt = |shared: SharedCache| {
+                shared.load_excerpt(chunk, &blocks[0], range.copy_bounds().into())
+            };
             requested_blocks = match shared.filter(|_| is_short).and_then(load_excerpt) {
                 Some(load) => vec![BlockSource::Cache(load)],
                 None => request_blocks(tables, chunk, &blocks[..block_count], policy.bypass_cache),

@@ -63,9 +63,9 @@ impl SharedCache {
         &self,
         chunk: Chunk,
         handle: &BlockHandle,
-        range: KeyRange,
+        range: Arc<KeyRange>,
     ) -> Option<Load<Block>> {
-        let (cache, range) = (&self.tables.0.cache, Arc::new(range));
+        let cache = &self.tables.0.cache;
         let key = ItemKey::Excerpt(chunk.file, handle.extent.offset, range.clone());
         if let Some(load) = cache.find_load(&key) {
             cache.count_hit();

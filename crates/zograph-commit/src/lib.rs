@@ -57,6 +57,7 @@ mod peer;
 mod peer_handler;
 mod pins;
 mod reader;
+mod replica;
 mod result_expiry;
 mod retention;
 mod retired_names;
@@ -74,7 +75,7 @@ pub use collection::{
 };
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
-pub use evaluator::Evaluator;
+pub use evaluator::{Evaluator, PrefetchMode};
 pub use followers::BranchRoles;
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,

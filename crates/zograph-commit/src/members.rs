@@ -8,7 +8,7 @@ use futures::future::join_all;
 use zograph_cluster::{Member, PEER_PROTOCOL, Peer, Priority, Service, WorkContext};
 use zograph_table::MemoryClass;
 
-use crate::{Node, Result};
+use crate::{Node, Result, replica};
 
 /// A member that takes longer is listed without its cache use.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,6 +37,7 @@ impl Node {
     /// address. A failure is repaired while the process is in use.
     pub async fn join_cluster(&self, zone: Option<String>) {
         let Some(address) = self.options().address.clone() else { return };
+        replica::register_handler(&self.context);
         let context = Arc::downgrade(&self.context);
         self.cluster().set_handler::<ReadCacheUse, _>(move |()| {
             let statistics = context.upgrade().map(|it| it.tables.get_cache_statistics());

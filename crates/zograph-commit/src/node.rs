@@ -99,6 +99,7 @@ impl Node {
             options,
             counters: Counters::default(),
             history,
+            replica_checkpoints: <_>::default(),
             identity: Identity::default(),
             upgrade_on_read: |context| Box::pin(upgrade_on_read(context)),
             is_shut_down: AtomicBool::new(false),
@@ -107,7 +108,10 @@ impl Node {
         let context = Arc::new(context);
         let caches = (Arc::downgrade(&context), Arc::downgrade(&branches));
         context.tables.memory().add_evictor(MemoryClass::Cache, move || {
-            caches.0.upgrade().inspect(|context| context.history.evict_all());
+            if let Some(context) = caches.0.upgrade() {
+                context.history.evict_all();
+                context.replica_checkpoints.evict_all();
+            }
             caches.1.upgrade().inspect(|branches| branches.lock().evict_idle_branches(0));
         });
         Self { context, branches, read_handler: Arc::default() }

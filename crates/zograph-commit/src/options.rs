@@ -31,6 +31,9 @@ pub struct NodeOptions {
     /// A commit that produces more bytes stores its rows as runs before it is sequenced, and the log
     /// refers to them. See `journal/isolation.md`.
     pub max_logged_commit_bytes: usize,
+    /// A committer makes the cold reads of this many writes a second for each of its threads, and
+    /// leaves the others to replicas. See `journal/validation-reads.md`.
+    pub cold_writes_per_thread_second: u32,
     /// Trades store requests against commit latency.
     pub publishing: PublishOptions,
     /// Whether this process sends its reads to the branch's followers instead of applying the log.
@@ -95,6 +98,7 @@ impl Default for NodeOptions {
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
             max_logged_commit_bytes: 4 << 20,
+            cold_writes_per_thread_second: 64,
             publishing: PublishOptions::default(),
             forwards_reads: true,
             thread_pools: None,

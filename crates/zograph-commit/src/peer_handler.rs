@@ -114,8 +114,9 @@ async fn answer_as_committer(
     Ok(match request {
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
-            // The standbys would repeat the gets that the backlog waits for.
-            if !committer.has_cold_backlog() {
+            // The standbys would repeat the gets that the backlog waits for. A successor of a
+            // committer that delegates its reads finds the replicas warm.
+            if !committer.has_cold_backlog() && !committer.is_delegating_reads() {
                 coordinator.sample_attempt(&attempt);
             }
             committer.yield_to_standby().await;

@@ -51,6 +51,25 @@ pub async fn evaluate_batch(
     result
 }
 
+/// Makes the first window of the reads of `encoded_batch`, cached ones included, without evaluating
+/// it. So a guard that fails on the snapshot of `prefetcher` hides no read.
+pub async fn prefetch_all_reads(encoded_batch: &[u8], prefetcher: &Prefetcher) -> Result<()> {
+    let schema = Schema::read(prefetcher.reader()).await?;
+    let batch = MutationBatch::decode(encoded_batch)?;
+    let mut list = ReadList { schema: &schema, reads: Vec::new() };
+    for step in 0..batch.preconditions.len() + batch.mutations.len() {
+        if list.reads.len() >= MAX_WINDOW_READ_COUNT {
+            break;
+        }
+        list.add_step(&batch, step);
+        prefetcher.reader().yield_if_due(1).await;
+    }
+    for read in list.reads.iter_mut().filter(|read| read.is_final()) {
+        read.kind = ReadKind::Existence;
+    }
+    fetch_reads(prefetcher, list, &AtomicUsize::new(0)).await
+}
+
 struct Read<'a> {
     tree: TreeId,
     /// A key, or the start of a range.
@@ -90,20 +109,16 @@ impl Read<'_> {
 
 async fn prefetch_batch(encoded_batch: &[u8], prefetcher: &Prefetcher) -> Result<()> {
     let schema = Schema::read(prefetcher.reader()).await?;
-    let MutationBatch { preconditions, mutations, .. } = MutationBatch::decode(encoded_batch)?;
+    let batch = MutationBatch::decode(encoded_batch)?;
     let (mut next_step, mut max_read_count) = (0, MAX_WINDOW_READ_COUNT);
-    let step_count = preconditions.len() + mutations.len();
+    let step_count = batch.preconditions.len() + batch.mutations.len();
     while next_step < step_count {
         let completed_count = prefetcher.count_completed_steps();
         let first_step = next_step.max(completed_count.saturating_sub(MAX_COMPLETED_STEP_COUNT));
         let mut list = ReadList { schema: &schema, reads: Vec::new() };
         next_step = first_step;
         while next_step < step_count && list.reads.len() < max_read_count {
-            // A mutation that fails against the initial schema may follow a schema change.
-            _ = match preconditions.get(next_step) {
-                Some(guard) => list.add_guard(guard),
-                None => list.add_mutation(&mutations[next_step - preconditions.len()]),
-            };
+            list.add_step(&batch, next_step);
             next_step += 1;
             if next_step == completed_count {
                 list.reads.retain(Read::is_final);
@@ -187,6 +202,15 @@ struct ReadList<'a> {
 }
 
 impl<'a> ReadList<'a> {
+    /// Adds the reads of the guard or mutation at index `step`, where the guards come first.
+    fn add_step(&mut self, batch: &MutationBatch, step: usize) {
+        // A mutation that fails against the initial schema may follow a schema change.
+        _ = match batch.preconditions.get(step) {
+            Some(guard) => self.add_guard(guard),
+            None => self.add_mutation(&batch.mutations[step - batch.preconditions.len()]),
+        };
+    }
+
     fn add_guard(&mut self, guard: &Precondition) -> Result<()> {
         let table = self.schema.get_table(&guard.table)?;
         let needs_value = guard.equals.is_some() || guard.less_than.is_some();

@@ -76,6 +76,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
                 random.choose_item(&[1 << 14, 1 << 20])
             },
             checkpoint_intent_count: random.choose_item(&[4, 12, 40, 128]),
+            cold_writes_per_thread_second: if has_small_tables { 0 } else { 2 },
             max_pending_requests: random.choose_item(&[1, 3, 8, 1000, 1000]),
             max_logged_commit_bytes: random.choose_item(&[0, 400, 4 << 20, 4 << 20]),
             ..NodeOptions::default()

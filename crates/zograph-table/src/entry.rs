@@ -22,7 +22,7 @@ pub struct Entry {
 }
 
 /// A row without its key: the result of a point lookup.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
     /// `None` is a tombstone.
     pub value: Option<Bytes>,

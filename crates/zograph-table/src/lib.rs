@@ -40,7 +40,7 @@ pub use memory_budget::{
 pub use memtable::{HashedRow, Memtable, PREFETCH_ROW_COUNT, Series, prefetch_rows};
 pub use merge::TombstonePolicy;
 pub use run::{Run, RunId};
-pub use scan::{EmptyRanges, ScanOptions, ScannedTree, Scanner};
+pub use scan::{BaseRows, EmptyRanges, ScanOptions, ScannedTree, Scanner};
 pub use shared_cache::SharedCacheStatistics;
 pub use table_store::{TableOptions, TableStore};
 pub use verify::{RunVerifier, StoredFile};

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
-    Error, ErrorCode, Evaluator, Result, Transaction,
+    Error, ErrorCode, Evaluator, PrefetchMode, Prefetcher, Result, Transaction,
     format::{decode_row, encode_row},
 };
 
@@ -53,6 +53,18 @@ pub(crate) fn attach_metadata(payload: &[u8], metadata: &Metadata) -> Bytes {
     [&PayloadKind::WithMetadata.encode_payload(&encode_row(metadata)), payload].concat().into()
 }
 
+/// Returns the encoded metadata of `payload`, if it has any, and the payload without it.
+fn split_metadata(payload: &[u8]) -> Result<(Option<&[u8]>, &[u8])> {
+    match PayloadKind::find(payload) {
+        Some(PayloadKind::WithMetadata) => {
+            let (metadata, remainder) =
+                postcard::take_from_bytes(&payload[1..]).map_err(reject_payload)?;
+            Ok((Some(metadata), remainder))
+        }
+        _ => Ok((None, payload)),
+    }
+}
+
 /// Decodes the body of a payload from [`PayloadKind::encode_payload`].
 pub(crate) fn decode_payload<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T> {
     postcard::from_bytes(body).map_err(reject_payload)
@@ -69,18 +81,13 @@ pub struct PayloadEvaluator;
 #[async_trait]
 impl Evaluator for PayloadEvaluator {
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-        let (metadata, payload) = match PayloadKind::find(payload) {
-            Some(PayloadKind::WithMetadata) => {
-                let (metadata, remainder): (&[u8], _) =
-                    postcard::take_from_bytes(&payload[1..]).map_err(reject_payload)?;
-                // The log could not be read if this did not decode.
-                decode_row::<Metadata>("metadata", metadata).map_err(reject_payload)?;
-                (Some(metadata), &payload.slice_ref(remainder))
-            }
-            _ => (None, payload),
-        };
-        let is_plan = payload.first() == Some(&PLAN_LAYOUT);
-        let payload = &payload.slice(usize::from(is_plan)..);
+        let (metadata, remainder) = split_metadata(payload)?;
+        if let Some(metadata) = metadata {
+            // The log could not be read if this did not decode.
+            decode_row::<Metadata>("metadata", metadata).map_err(reject_payload)?;
+        }
+        let is_plan = remainder.first() == Some(&PLAN_LAYOUT);
+        let payload = &payload.slice_ref(&remainder[usize::from(is_plan)..]);
         // The rarer kinds are boxed to keep the future of a small commit small.
         let result = match PayloadKind::find(payload) {
             Some(PayloadKind::Mutations) => {
@@ -117,6 +124,19 @@ impl Evaluator for PayloadEvaluator {
 
     fn expire_result(&self, result: &Bytes) -> Option<Bytes> {
         query::expire_rows(result)
+    }
+
+    fn get_prefetch_mode(&self, payload: &[u8]) -> Option<PrefetchMode> {
+        match PayloadKind::find(split_metadata(payload).ok()?.1)? {
+            PayloadKind::Mutations => Some(PrefetchMode::Listing),
+            PayloadKind::Query => Some(PrefetchMode::Evaluation),
+            _ => None,
+        }
+    }
+
+    async fn prefetch(&self, payload: &[u8], prefetcher: &Prefetcher) -> Result<()> {
+        let encoded_batch = split_metadata(payload)?.1.get(1..).unwrap_or_default();
+        zograph_graph::prefetch_all_reads(encoded_batch, prefetcher).await
     }
 }
 

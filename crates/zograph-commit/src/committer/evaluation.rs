@@ -17,7 +17,7 @@ use super::{Committer, spill};
 use crate::format::AttemptId;
 use crate::format::{Control, LogState, Record};
 use crate::operations::{Request, decide_request, find_replay};
-use crate::state::{Meter, PreparedRows, ReadSet, Validity};
+use crate::state::{CheckpointReads, Meter, PreparedRows, ReadSet, Validity};
 use crate::{
     Error, ErrorCode, MAX_COMMIT_BYTES, Receipt, Result, Snapshot, Transaction, compute_digest,
 };
@@ -50,6 +50,10 @@ pub(super) struct QueuedRequest {
     pub(super) retry_count: usize,
     /// The trees that changed outside the request's reservation, which now covers them whole.
     pub(super) contended_trees: Vec<TreeId>,
+    /// Whether a replica has been asked to make its reads.
+    pub(super) was_delegated: bool,
+    /// The results of that replica, which every evaluation uses.
+    pub(super) checkpoint_reads: Option<Arc<CheckpointReads>>,
 }
 
 pub(super) struct Evaluation {

@@ -13,6 +13,7 @@ mod checkpointer;
 mod cold_limit;
 mod credits;
 mod decisions;
+mod delegation;
 mod evaluation;
 mod fairness;
 mod inbox;
@@ -55,6 +56,7 @@ use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot
 use admission::{Admission, Answer, AttemptTable, WriteKey, compute_write_key};
 use attempt_timer::AttemptTimer;
 use cold_limit::ColdLimit;
+use delegation::Delegator;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
 use publisher::EndReason;
@@ -81,6 +83,7 @@ pub(crate) struct Committer {
     next_ticket: AtomicU64,
     evaluation_queue: Mutex<EvaluationQueue>,
     cold_limit: ColdLimit,
+    delegator: Delegator,
     light_inputs: mpsc::Sender<Input>,
     heavy_inputs: mpsc::UnboundedSender<(QueuedRequest, Evaluation)>,
     /// When the sequencer began its present round, unless it is idle.
@@ -119,6 +122,8 @@ impl Committer {
         let context = heads.scope.context.clone();
         let (max_pending_count, thread_count) =
             (context.options.max_pending_requests, context.pools.thread_count);
+        let cold_writes_per_s =
+            u64::from(context.options.cold_writes_per_thread_second) * thread_count as u64;
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
             is_sparse: maintenance::is_sparse(&stored.head, &context.store),
@@ -133,6 +138,7 @@ impl Committer {
             next_ticket: AtomicU64::new(0),
             evaluation_queue: Mutex::default(),
             cold_limit: ColdLimit::new(thread_count),
+            delegator: Delegator::new(cold_writes_per_s),
             light_inputs,
             heavy_inputs,
             sequencing_since: Mutex::default(),
@@ -312,8 +318,10 @@ impl Committer {
                     loss_count: 0,
                     retry_count: 0,
                     contended_trees: Vec::new(),
+                    was_delegated: false,
+                    checkpoint_reads: None,
                 };
-                self.queue_request(queued, *priority);
+                self.queue_request(queued, Some(*priority));
             }
             Admission::Settled((Reply::Expired, _)) => {
                 self.scope.increment_counter(Counter::ExpiredAttempts)

@@ -2,6 +2,7 @@
 //! evaluation threads as soon as its measured work makes it heavy. So the sequencer, the publisher
 //! and small writes share their threads with no step of more than about a millisecond.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -73,6 +74,8 @@ struct HeavyRequest {
 #[derive(Default)]
 pub(super) struct EvaluationQueue {
     requests: RequestQueue<QueuedRequest>,
+    /// The requests that have returned from a replica. They precede the others.
+    delegated_requests: VecDeque<QueuedRequest>,
     worker_count: usize,
 }
 
@@ -177,7 +180,12 @@ impl Evaluating {
 }
 
 impl Committer {
-    pub(super) fn queue_request(self: &Arc<Self>, queued: QueuedRequest, priority: Priority) {
+    /// `priority` is `None` for a request that has returned from a replica.
+    pub(super) fn queue_request(
+        self: &Arc<Self>,
+        queued: QueuedRequest,
+        priority: Option<Priority>,
+    ) {
         // The caller may run on another thread pool.
         let pool = &self.scope.context.pools.commits;
         // The memtables grow for as long as the two requests of a checkpoint wait, and credits
@@ -185,17 +193,26 @@ impl Committer {
         if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
             let committer = self.clone();
             let evaluation = async move {
-                if committer.wait_for_snapshot().await.is_some() {
-                    let evaluating = committer.start_evaluation(&queued, None, false);
-                    committer.finish_evaluation(queued, evaluating).await;
+                let snapshot = committer.wait_for_snapshot().await;
+                match snapshot.map(|snapshot| committer.plan_delegation(&queued, &snapshot)) {
+                    Some(Some(delegation)) => committer.start_delegation(queued, delegation).await,
+                    Some(None) => {
+                        let evaluating = committer.start_evaluation(&queued, None, false);
+                        committer.finish_evaluation(queued, evaluating).await;
+                    }
+                    None => {}
                 }
             };
             return pool.spawn(evaluation).detach();
         }
         let mut queue = self.evaluation_queue.lock();
-        queue.requests.push_item(queued, priority);
+        match priority {
+            Some(priority) => queue.requests.push_item(queued, priority),
+            None => queue.delegated_requests.push_back(queued),
+        }
+        let request_count = queue.requests.count_items() + queue.delegated_requests.len();
         if queue.worker_count < MAX_WORKER_COUNT
-            && queue.requests.count_items() > queue.worker_count * QUEUE_LENGTH_PER_WORKER
+            && request_count > queue.worker_count * QUEUE_LENGTH_PER_WORKER
         {
             queue.worker_count += 1;
             drop(queue);
@@ -217,10 +234,13 @@ impl Committer {
         }
         let (request, deadline) = (queued.request.clone(), queued.deadline);
         let (committer, timer, own_meter) = (self.clone(), queued.timer.clone(), meter.clone());
+        let checkpoint_reads = queued.checkpoint_reads.clone();
         let future = async move {
-            let Some(snapshot) = snapshot.or_else(|| committer.speculative.borrow().clone()) else {
+            let Some(mut snapshot) = snapshot.or_else(|| committer.speculative.borrow().clone())
+            else {
                 panic!("an evaluation starts before the state is loaded");
             };
+            snapshot.attach_checkpoint_reads(checkpoint_reads);
             let start = Instant::now();
             let evaluation =
                 evaluate_request(committer, request, snapshot, own_meter, deadline).await;
@@ -301,14 +321,23 @@ impl Committer {
             let Some(snapshot) = self.wait_for_snapshot().await else { return };
             let Some(queued) = self.take_request() else { return };
             units += queued.request.get_cost().units;
-            let mut evaluating = self.start_evaluation(&queued, Some(snapshot), false);
-            match evaluating.try_finish() {
-                Some(evaluation) => permit.send(Input::Evaluated(queued, evaluation)),
-                None => {
-                    match evaluating.is_heavy() {
-                        true => units += UNITS_PER_YIELD,
-                        false => evaluating.cold_permit = self.cold_limit.acquire_permit().await,
-                    }
+            if let Some(delegation) = self.plan_delegation(&queued, &snapshot) {
+                self.start_delegation(queued, delegation).await;
+            } else {
+                let mut evaluating = self.start_evaluation(&queued, Some(snapshot), false);
+                let evaluation = evaluating.try_finish();
+                let is_cold = evaluation.is_none() && !evaluating.is_heavy();
+                if !queued.was_delegated {
+                    self.delegator.quota.record_evaluation(is_cold);
+                }
+                if let Some(evaluation) = evaluation {
+                    permit.send(Input::Evaluated(queued, evaluation));
+                } else if is_cold {
+                    self.scope.increment_counter(Counter::ColdEvaluations);
+                    evaluating.cold_permit = self.cold_limit.acquire_permit().await;
+                    self.spawn_evaluation(queued, evaluating);
+                } else {
+                    units += UNITS_PER_YIELD;
                     self.spawn_evaluation(queued, evaluating);
                 }
             }
@@ -322,6 +351,11 @@ impl Committer {
     /// Whether requests wait because earlier ones have missed the cache.
     pub(crate) fn has_cold_backlog(&self) -> bool {
         self.cold_limit.is_reached()
+    }
+
+    /// Whether replicas make most cold reads of the writes.
+    pub(crate) fn is_delegating_reads(&self) -> bool {
+        self.delegator.quota.is_delegating()
     }
 
     /// Takes the `wait` of a local write whose earlier committer has failed. If it is overdue, the
@@ -357,7 +391,7 @@ impl Committer {
     /// The worker must end if there is none.
     fn take_request(&self) -> Option<QueuedRequest> {
         let mut queue = self.evaluation_queue.lock();
-        let queued = queue.requests.pop_item();
+        let queued = queue.delegated_requests.pop_front().or_else(|| queue.requests.pop_item());
         queue.worker_count -= usize::from(queued.is_none());
         queued
     }

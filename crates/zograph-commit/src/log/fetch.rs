@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use zograph_store::{StoreError, boxed_future};
+use zograph_store::{Store, StoreError, boxed_future};
 
 use super::window::{STALL_TIMEOUT, fetch_in_window};
 use crate::context::{BranchScope, LogReservation, Purpose};
@@ -31,6 +31,15 @@ fn is_complete(batches: &[Batch], after_position: u64, last_position: u64) -> bo
         (batch.previous_position <= position).then(|| position.max(batch.get_last_position()))
     });
     end.is_some_and(|end| end >= last_position)
+}
+
+pub(crate) async fn read_checkpoint(store: &Store, reference: CheckpointRef) -> Result<Checkpoint> {
+    let key = reference.file.to_key();
+    let checkpoint = Checkpoint::decode(&key, &store.get(&key).await?.bytes)?;
+    if checkpoint.state.position != reference.position {
+        return Err(StoreError::damaged(key, "it holds another checkpoint").into());
+    }
+    Ok(checkpoint)
 }
 
 pub(crate) struct LogReader {
@@ -59,12 +68,7 @@ impl LogReader {
 
     /// Reads a checkpoint object of this branch.
     pub(crate) async fn read_checkpoint(&self, reference: CheckpointRef) -> Result<Checkpoint> {
-        let key = reference.file.to_key();
-        let checkpoint = Checkpoint::decode(&key, &self.scope.store().get(&key).await?.bytes)?;
-        if checkpoint.state.position != reference.position {
-            return Err(StoreError::damaged(key, "it holds another checkpoint").into());
-        }
-        Ok(checkpoint)
+        read_checkpoint(self.scope.store(), reference).await
     }
 
     /// Returns batches that hold the records after `after_position` up to `last_position`. They

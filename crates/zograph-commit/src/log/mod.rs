@@ -4,5 +4,5 @@ mod fetch;
 mod view;
 mod window;
 
-pub(crate) use fetch::LogReader;
+pub(crate) use fetch::{LogReader, read_checkpoint};
 pub(crate) use view::{Published, View, retry_after_missing_file};

@@ -1,6 +1,7 @@
 //! The state of a branch in memory: the result of applying its log to a checkpoint.
 
 mod append;
+mod checkpoint_reads;
 mod gaps;
 mod history_cache;
 mod intent_cache;
@@ -13,6 +14,7 @@ mod snapshot_list;
 mod transaction;
 
 pub(crate) use append::PreparedRows;
+pub(crate) use checkpoint_reads::CheckpointReads;
 pub(crate) use history_cache::HistoryCache;
 pub(crate) use layout::{Layout, compute_order};
 pub use meter::HeldMemory;

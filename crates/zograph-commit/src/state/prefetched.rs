@@ -11,9 +11,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use zograph_table::{Cell, Entry, KeyRange, ScanOptions, TreeId};
 
+use super::checkpoint_reads::{CheckpointReads, KeyResult, RangeResult, measure_row};
 use super::meter::{HeldMemory, Meter};
 use super::{Snapshot, Transaction};
-use crate::{Error, ErrorCode, Result};
+use crate::{CATALOG_TREE, Error, ErrorCode, Result};
 
 /// The results of one window.
 const MAX_WINDOW_BYTES: usize = 32 << 20;
@@ -47,13 +48,11 @@ pub(super) struct PrefetchedReads {
     is_used: AtomicBool,
     /// Whether the transaction keeps the results of its own reads too.
     pub(super) is_recording: AtomicBool,
+    /// Whether it does so whatever `is_recording` says.
+    pub(super) records_all: AtomicBool,
     /// The current one, and the previous one.
     windows: Mutex<[Window; 2]>,
     completed_step_count: AtomicUsize,
-}
-
-fn measure_row(row: &Entry) -> usize {
-    size_of::<Entry>() + row.key.len() + row.value.as_ref().map_or(0, Bytes::len)
 }
 
 impl PrefetchedReads {
@@ -179,7 +178,7 @@ impl Prefetcher {
 
     /// Reads `key`, or only whether it exists. Fails with `LimitExceeded` if the window is full.
     pub async fn fetch_key(&self, tree: TreeId, key: &Bytes, needs_value: bool) -> Result<()> {
-        let cell = self.reader.get_stored_cell(tree, key).await?;
+        let cell = self.reader.get_stored_cell(tree, key, needs_value).await?;
         self.results.insert_cell(self.meter.as_ref(), tree, key.clone(), cell, needs_value)
     }
 
@@ -206,6 +205,30 @@ impl Prefetcher {
     /// caller that cannot name its reads in advance.
     pub fn set_recording(&self, is_recording: bool) {
         self.results.is_recording.store(is_recording, Relaxed);
+    }
+
+    pub(crate) fn record_all_reads(&self) {
+        self.results.records_all.store(true, Relaxed);
+    }
+
+    /// Takes up to `max_bytes` of the results. The snapshot must be that of a checkpoint. It omits
+    /// the catalog, which is large and which every committer has cached.
+    pub(crate) fn take_results(&self, max_bytes: usize) -> CheckpointReads {
+        let (mut keys, mut ranges) = (Vec::new(), Vec::new());
+        for mut window in std::mem::take(&mut *self.results.windows.lock()) {
+            window.keys.remove(&CATALOG_TREE);
+            for (tree, results) in window.keys {
+                keys.extend(results.into_iter().map(|(key, StoredKey { cell, has_value })| {
+                    KeyResult { tree, key, cell, has_value }
+                }));
+            }
+            for (tree, results) in window.ranges {
+                ranges.extend(results.into_iter().map(|(start, StoredRange { end, rows })| {
+                    RangeResult { tree, range: KeyRange { start, end }, rows: rows.to_vec() }
+                }));
+            }
+        }
+        CheckpointReads::new(self.reader.snapshot(), keys, ranges, max_bytes)
     }
 
     /// The part of the current window that is in use, from 0 to 1.

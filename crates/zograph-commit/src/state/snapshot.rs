@@ -10,8 +10,8 @@ use zograph_table::{
     Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, ScannedTree, Scanner, TableStore, TreeId,
 };
 
-use super::Layout;
 use super::layout::Tree;
+use super::{CheckpointReads, Layout};
 use crate::Result;
 use crate::format::{
     Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, SEGMENT_TREE,
@@ -24,18 +24,21 @@ pub struct Snapshot {
     tables: TableStore,
     pub(crate) layout: Arc<Layout>,
     pub(crate) state: LogState,
+    /// Present only in the evaluation of a write whose reads a replica has made.
+    pub(super) checkpoint_reads: Option<Arc<CheckpointReads>>,
 }
 
 impl Snapshot {
     /// A live branch without trees, at version 0.
     pub fn empty(tables: TableStore) -> Self {
         let control = Arc::new(Control { is_live: true, ..Control::default() });
-        Self { tables, layout: Arc::default(), state: LogState { control, ..LogState::default() } }
+        let state = LogState { control, ..LogState::default() };
+        Self { tables, layout: Arc::default(), state, checkpoint_reads: None }
     }
 
     pub(crate) fn from_checkpoint(tables: TableStore, checkpoint: Checkpoint) -> Self {
         let layout = Arc::new(Layout::from_checkpoint(&checkpoint));
-        Self { tables, layout, state: checkpoint.state }
+        Self { tables, layout, state: checkpoint.state, checkpoint_reads: None }
     }
 
     /// The version of the last commit in the snapshot.
@@ -65,7 +68,31 @@ impl Snapshot {
 
     /// Looks up `key`. A cell without a value is a tombstone.
     pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
-        Ok(self.tables.get(self.get_layers(tree), key, self.get_stamp(tree)).await?)
+        self.get_cell(tree, key, true).await
+    }
+
+    /// Like [`Self::get`]. Unless `needs_value`, the value of a row may be empty.
+    pub(super) async fn get_cell(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        needs_value: bool,
+    ) -> Result<Option<Cell>> {
+        let (layers, base_cell) = self.plan_lookup(tree, key, needs_value);
+        let cell = self.tables.get(layers, key, self.get_stamp(tree)).await?;
+        Ok(cell.or_else(|| base_cell.cloned()))
+    }
+
+    /// Lets scans skip the tombstones that scans of `earlier`, a state of this history, have passed.
+    pub(crate) fn inherit_empty_ranges(&mut self, earlier: &Self) {
+        for (id, tree) in &mut Arc::make_mut(&mut self.layout).trees {
+            // A tree that was replaced or dropped since has a later `purged_version`.
+            if let Some(earlier_tree) = earlier.layout.trees.get(id)
+                && tree.purged_version <= earlier.version()
+            {
+                Arc::make_mut(tree).empty_ranges = earlier_tree.empty_ranges.clone();
+            }
+        }
     }
 
     /// Scans `range` in key order.
@@ -83,6 +110,9 @@ impl Snapshot {
         range: KeyRange,
         options: ScanOptions,
     ) -> Scanner {
+        if self.find_base_rows(tree, &range).is_some() {
+            return self.scan_whole_range(tree, range, options);
+        }
         let stamp = self.get_stamp(tree);
         let Some(tree) = self.layout.trees.get(&tree) else {
             return self.tables.scan(&[], range, stamp, options);
@@ -100,7 +130,8 @@ impl Snapshot {
     ) -> Scanner {
         let Some(tree) = self.layout.trees.get(&id) else { return self.scan(id, range, options) };
         let Tree { layers, empty_ranges, purged_version, .. } = &**tree;
-        let tree = ScannedTree { id, empty_ranges, purged_version: *purged_version };
+        let base = self.find_base_rows(id, &range);
+        let tree = ScannedTree { id, empty_ranges, purged_version: *purged_version, base };
         self.tables.scan_whole_range(&tree, layers, range, self.get_stamp(id), options)
     }
 

@@ -219,8 +219,8 @@ impl Transaction {
         Ok(exists)
     }
 
-    /// Calls `visit` with the tag and the result of [`Self::check_key`] for each of the tagged
-    /// `keys` that needs no load. The caller counts the work.
+    /// Calls `visit` with the tag and the result of [`Self::check_key`] for those of the tagged
+    /// `keys` that a batched search of the cache answers. The caller counts the work.
     pub fn check_cached_keys<'a>(
         &self,
         tree: TreeId,
@@ -228,6 +228,11 @@ impl Transaction {
         visibility: WriteVisibility,
         mut visit: impl FnMut(usize, bool),
     ) -> Result<()> {
+        // Only single lookups use the results of a replica, or record theirs.
+        let records_all = self.prefetched.get().is_some_and(|it| it.records_all.load(Relaxed));
+        if records_all || self.snapshot.checkpoint_reads.is_some() {
+            return self.check_size();
+        }
         let (layers, writes) = match visibility {
             WriteVisibility::Hidden => (self.snapshot.get_layers(tree), None),
             WriteVisibility::Visible => (self.get_layers(tree), self.writes.get(&tree)),
@@ -761,7 +766,7 @@ impl Transaction {
         if let Some(cell) = self.prefetched.get().and_then(find_cell) {
             return Ok(cell);
         }
-        let cell = self.snapshot.get(tree, key).await?;
+        let cell = self.snapshot.get_cell(tree, key, needs_value).await?;
         if let Some(results) = self.get_recorder() {
             let key = Bytes::copy_from_slice(key);
             let _ = results.insert_cell(self.meter.as_ref(), tree, key, cell.clone(), needs_value);
@@ -770,11 +775,17 @@ impl Transaction {
     }
 
     fn get_recorder(&self) -> Option<&Arc<PrefetchedReads>> {
-        self.prefetched.get().filter(|results| results.is_recording.load(Relaxed))
+        let results = self.prefetched.get()?;
+        (results.is_recording.load(Relaxed) || results.records_all.load(Relaxed)).then_some(results)
     }
 
-    pub(super) async fn get_stored_cell(&self, tree: TreeId, key: &[u8]) -> Result<Option<Cell>> {
+    pub(super) async fn get_stored_cell(
+        &self,
+        tree: TreeId,
+        key: &[u8],
+        needs_value: bool,
+    ) -> Result<Option<Cell>> {
         self.begin_read().await?;
-        self.read_cell(tree, key, true).await
+        self.read_cell(tree, key, needs_value).await
     }
 }

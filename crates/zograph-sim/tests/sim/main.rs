@@ -16,6 +16,7 @@ mod model_check;
 mod purges;
 mod recovery;
 mod refusals;
+mod replicas;
 mod request_costs;
 mod scenario;
 mod seeds;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use super::ReadPolicy;
 use super::block_reader::{BlockReader, BlockRows, TombstoneBlocks};
-use super::{Listing, ReadPolicy};
 use crate::entry::RowRef;
 use crate::format::Block;
 use crate::{Entry, KeyRange, Layer, Memtable, Result, Run, TableStore};
@@ -47,8 +47,8 @@ enum BlockSource {
 }
 
 impl Cursor {
-    pub(super) fn from_listing(listing: &Listing) -> Self {
-        Self::from_blocks(BlockSource::Listing(Some(listing.rows.clone())))
+    pub(super) fn from_listing(rows: Arc<Block>) -> Self {
+        Self::from_blocks(BlockSource::Listing(Some(rows)))
     }
 
     fn from_blocks(source: BlockSource) -> Self {

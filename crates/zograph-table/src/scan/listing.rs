@@ -13,7 +13,7 @@ use crate::cache::{Cache, Cacheable};
 use crate::encoding::measure_common_prefix;
 use crate::entry::RowRef;
 use crate::format::Block;
-use crate::{KeyRange, TreeId};
+use crate::{Entry, KeyRange, TreeId};
 
 /// A range gets a listing if it has this many tombstones, and no more rows than tombstones.
 const MIN_TOMBSTONE_COUNT: usize = 64;
@@ -26,6 +26,30 @@ pub struct ScannedTree<'a> {
     pub empty_ranges: &'a EmptyRanges,
     /// Rows deleted up to this version may have left no tombstone.
     pub purged_version: u64,
+    /// Replaces the lower layers.
+    pub base: Option<BaseRows<'a>>,
+}
+
+/// The rows that the lower layers of a tree have in the scanned range.
+#[derive(Clone, Copy)]
+pub struct BaseRows<'a> {
+    /// The number of layers above those.
+    pub upper_layer_count: usize,
+    /// A listing of this version or a later one reads no lower layer either, and is preferred.
+    pub version: u64,
+    /// In key order.
+    pub rows: &'a [Entry],
+}
+
+impl BaseRows<'_> {
+    pub(super) fn build_block(&self) -> Arc<Block> {
+        let (mut block, mut last_key) = (Block::default(), &[][..]);
+        for row in self.rows {
+            block.push(row.as_row(), measure_common_prefix(last_key, &row.key));
+            last_key = &row.key;
+        }
+        Arc::new(block)
+    }
 }
 
 /// The rows of `range` at `version`.

@@ -20,7 +20,7 @@ pub use self::empty_ranges::EmptyRanges;
 use self::empty_ranges::{EmptyRange, TombstoneTracker};
 pub(crate) use self::listing::Listing;
 use self::listing::ListingRecorder;
-pub use self::listing::ScannedTree;
+pub use self::listing::{BaseRows, ScannedTree};
 pub(crate) use self::merger::Merger;
 use crate::encoding::{SHARED_BUFFER_BYTES, copy_bytes};
 use crate::entry::RowRef;
@@ -80,16 +80,26 @@ impl TableStore {
         let listing = tree.find_listing(&self.0.cache, &range);
         let is_newer = listing.as_ref().is_none_or(|listing| listing.version < max_version);
         let mut recorder = is_newer.then(|| Box::new(ListingRecorder::new(tree, &range)));
-        let mut scanner = match listing.filter(|listing| listing.version <= max_version) {
-            Some(listing) => {
+        let versions = tree.base.map_or(0, |base| base.version)..=max_version;
+        let listing = listing.filter(|listing| versions.contains(&listing.version));
+        let mut scanner = match (listing, tree.base) {
+            (Some(listing), _) => {
                 // Each entry of these cursors is the newest of its key, even if it is no change.
                 let changes = ScanOptions { changed_after: Some(listing.version), ..options };
                 let mut cursors = self.open_cursors(layers, &range, max_version, &changes);
-                cursors.push(Cursor::from_listing(&listing));
+                cursors.push(Cursor::from_listing(listing.rows.clone()));
                 recorder.iter_mut().for_each(|recorder| recorder.record_skip());
                 Scanner::new(self, cursors, range, max_version, options)
             }
-            None => (self.scan(layers, range, max_version, options))
+            (None, Some(base)) => {
+                let layers = &layers[..base.upper_layer_count];
+                let mut cursors = self.open_cursors(layers, &range, max_version, &options);
+                if !base.rows.is_empty() {
+                    cursors.push(Cursor::from_listing(base.build_block()));
+                }
+                Scanner::new(self, cursors, range, max_version, options)
+            }
+            (None, None) => (self.scan(layers, range, max_version, options))
                 .with_empty_ranges(tree.empty_ranges.clone()),
         };
         scanner.rows.recorder = recorder;

@@ -83,7 +83,12 @@ impl Tree {
     async fn check_whole_range(&self, range: KeyRange, limit: usize) -> usize {
         let options = ScanOptions { include_tombstones: true, ..ScanOptions::default() };
         let Self { empty_ranges, purged_version, layers, version, .. } = self;
-        let tree = ScannedTree { id: TreeId(1), empty_ranges, purged_version: *purged_version };
+        let tree = ScannedTree {
+            id: TreeId(1),
+            empty_ranges,
+            purged_version: *purged_version,
+            base: None,
+        };
         let scanner = self.tables.scan_whole_range(&tree, layers, range.clone(), *version, options);
         self.check_rows(scanner, range, limit).await
     }

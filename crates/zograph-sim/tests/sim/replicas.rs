@@ -1,0 +1,152 @@
+//! Replicas that make the reads of writes for the committer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::{Value as Json, json};
+use tokio::time::{Instant, sleep};
+use zograph::RowCounts;
+use zograph_commit::Counter;
+use zograph_sim::environment::{Cluster, simulate};
+
+use crate::scenario::*;
+
+const FILE_COUNT: u32 = 8000;
+
+fn format_path(index: u32) -> String {
+    format!("src/{index:05}.rs")
+}
+
+fn create_file_row(index: u32, revision: u32) -> Json {
+    json!({"path": format_path(index), "revision": revision})
+}
+
+fn create_import_replacement(index: u32, targets: [u32; 2]) -> Json {
+    let rows = targets.map(|target| json!({"to": format_path(target % FILE_COUNT)}));
+    json!({"op": "replace_edges", "table": "Imports", "from": format_path(index), "rows": rows})
+}
+
+/// Commits `request` through server 0.
+async fn commit_request(cluster: &Cluster, request: Json) -> Option<RowCounts> {
+    let (server, request) = (cluster.get_server(0), serde_json::from_value(request).unwrap());
+    let call = server.call(|database| async move { database.commit(request).await });
+    call.await.unwrap().unwrap().counts
+}
+
+/// Stores a graph in runs, and restarts server 0, which is then a committer with an empty cache.
+async fn populate_graph(cluster: &Cluster) {
+    let server = cluster.get_server(0);
+    server.call(|database| async move { database.create_main().await }).await.unwrap().unwrap();
+    let columns =
+        json!([{"name": "path", "type": "string"}, {"name": "revision", "type": "int64"}]);
+    let mut mutations = vec![
+        json!({"op": "create_table", "table": "File", "kind": "node", "primary_key": "path", "columns": columns}),
+        json!({"op": "create_table", "table": "Imports", "kind": "edge", "from": "File", "to": "File", "columns": []}),
+        json!({"op": "create_index", "table": "File", "name": "by_revision", "columns": ["revision"]}),
+    ];
+    for index in 0..FILE_COUNT {
+        mutations.push(json!({"op": "upsert", "table": "File", "row": create_file_row(index, 0)}));
+        mutations.push(create_import_replacement(index, [index + 1, index + 2]));
+    }
+    commit_request(cluster, json!({"mutations": mutations})).await;
+    sleep(Duration::from_secs(10)).await;
+    cluster.restart_server(0);
+    sleep(Duration::from_secs(1)).await;
+}
+
+/// Sends what an indexer does for the file `index`, checks the counts, and returns the latency.
+async fn index_file(cluster: &Cluster, index: u32) -> Duration {
+    let start = Instant::now();
+    let request = json!({
+        "preconditions": [{"table": "File", "key": {"path": format_path(index)}, "equals": {"revision": 0}}],
+        "mutations": [
+            {"op": "upsert", "table": "File", "row": create_file_row(index, 1)},
+            {"op": "insert_if_absent", "table": "File", "row": create_file_row(FILE_COUNT - index, 0)},
+            create_import_replacement(index, [index + 1, index + 3000]),
+            {"op": "update", "table": "File", "key": {"path": format_path(0)}, "increment": {"revision": 1}},
+        ],
+    });
+    let expected = RowCounts { inserted: 1, updated: 2, deleted: 1 };
+    assert_eq!(commit_request(cluster, request).await, Some(expected), "file {index}");
+    start.elapsed()
+}
+
+/// Indexes the 400 files whose index is `offset` modulo 20, and returns the sorted latencies.
+async fn index_files(cluster: &Cluster, offset: u32, rate: u32) -> Vec<Duration> {
+    let send_write = async |ordinal: u32| {
+        sleep(Duration::from_secs(1) * ordinal / rate).await;
+        index_file(cluster, ordinal * 20 + offset).await
+    };
+    let mut latencies = join_all((0..FILE_COUNT / 20).map(send_write)).await;
+    latencies.sort();
+    latencies
+}
+
+fn run_on_cold_graph<F: Future<Output = ()> + Send>(
+    cold_write_rate: Option<u32>,
+    scenario: impl FnOnce(Arc<Cluster>) -> F + Send + 'static,
+) {
+    let mut options = create_options(5);
+    options.node.max_logged_commit_bytes = 64 << 20;
+    options.table.block_rows = 8;
+    options.table.whole_read_bytes = 0;
+    if let Some(rate) = cold_write_rate {
+        options.node.cold_writes_per_thread_second = rate;
+    }
+    let report = simulate(1, |simulator| async move {
+        let cluster = Cluster::start(simulator, options);
+        populate_graph(&cluster).await;
+        scenario(cluster).await;
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn a_committer_delegates_only_the_cold_writes_above_its_quota() {
+    run_on_cold_graph(None, |cluster| async move {
+        index_files(&cluster, 1, 50).await;
+        assert!(cluster.sum_counter(Counter::ColdEvaluations) >= 400);
+        assert_eq!(cluster.sum_counter(Counter::DelegatedWrites), 0);
+        index_files(&cluster, 11, 1000).await;
+        assert!(cluster.sum_counter(Counter::DelegatedWrites) > 350);
+    });
+}
+
+#[test]
+fn the_committer_makes_no_cold_read_for_a_delegated_commit_or_query() {
+    run_on_cold_graph(Some(0), |cluster| async move {
+        // It reads the schema itself.
+        index_file(&cluster, 5).await;
+        let count_misses = async || {
+            let read = |database: zograph::Database| async move {
+                database.node().tables().get_cache_statistics().miss_count
+            };
+            cluster.get_server(0).call(read).await.unwrap()
+        };
+        let miss_count = count_misses().await;
+        index_files(&cluster, 1, 1000).await;
+        let query = "MATCH (:File {path: 'src/04010.rs'})-[:Imports]->(f:File) SET f.revision = 7";
+        let request = serde_json::from_value(json!({"query": query})).unwrap();
+        let call = cluster.get_server(0).call(|it| async move { it.query(request).await });
+        assert_eq!(call.await.unwrap().unwrap().counts.unwrap().updated, 2);
+        assert_eq!(cluster.sum_counter(Counter::DelegatedWrites), 402);
+        assert_eq!(count_misses().await, miss_count);
+    });
+}
+
+#[test]
+fn a_paused_or_crashed_replica_delays_few_writes() {
+    run_on_cold_graph(Some(0), |cluster| async move {
+        index_files(&cluster, 1, 200).await;
+        cluster.simulator.set_paused(cluster.get_server(3).process, true);
+        cluster.simulator.crash_process(cluster.get_server(4).process);
+        let latencies = index_files(&cluster, 11, 200).await;
+        let failure_count = cluster.sum_counter(Counter::FailedDelegations);
+        assert!((1..=20).contains(&failure_count), "{failure_count} failed calls");
+        assert!(latencies[399] < Duration::from_millis(1500), "{latencies:?}");
+
+        (1..3).for_each(|it| cluster.simulator.set_paused(cluster.get_server(it).process, true));
+        index_files(&cluster, 16, 200).await;
+    });
+}

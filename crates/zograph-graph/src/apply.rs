@@ -6,8 +6,8 @@ use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use crate::{
-    Direction, Graph, Mutation, MutationBatch, Record, Schema, TableSchema, Value,
-    create_row_error, errors::add_context, errors::create_limit_exceeded_error,
+    Direction, Graph, IndexSchema, IndexState, Mutation, MutationBatch, Record, Schema,
+    TableSchema, Value, create_row_error, errors::add_context, errors::create_limit_exceeded_error,
     limits::MAX_INLINE_INDEX_ROWS,
 };
 
@@ -99,7 +99,7 @@ impl Graph<'_> {
 
     async fn update_row(
         &mut self,
-        table: &TableSchema,
+        table: &Arc<TableSchema>,
         key: Bytes,
         set: Record,
         increment: Record,
@@ -121,19 +121,54 @@ impl Graph<'_> {
             }
             changes.push((position, value));
         }
-        let Some(previous) = self.transaction.get(table.get_primary_tree(), &key).await? else {
-            return Err(create_row_error(ErrorCode::Conflict, table, &key, "does not exist"));
-        };
-        let mut row = table.decode_row(Direction::Outgoing, &key, &previous)?;
-        for (change_position, (position, mut value)) in changes.into_iter().enumerate() {
-            if change_position >= set_count {
-                let sum = add_numbers(&row[position], value);
-                value = sum.ok_or_else(|| create_overflow_error(table, &key, position))?;
+        let tree = table.get_primary_tree();
+        let create_missing_row_error =
+            || create_row_error(ErrorCode::Conflict, table, &key, "does not exist");
+        if writes_one_entry(table, &changes) {
+            let (own_table, own_key) = (Arc::clone(table), key.clone());
+            let update = move |previous: &[u8]| {
+                apply_changes(&own_table, &own_key, previous, &changes, set_count)
+            };
+            if !self.transaction.update_value(tree, key.clone(), update).await? {
+                return Err(create_missing_row_error());
             }
-            row[position] = value;
+            self.recheck_change(table, &key, true);
+            return self.count_row_change(table);
         }
-        self.replace_read_entry(table, key, Some(&previous), Some(table.encode_value(&row)?))
+        let previous =
+            self.transaction.get(tree, &key).await?.ok_or_else(create_missing_row_error)?;
+        let value = apply_changes(table, &key, &previous, &changes, set_count)?;
+        self.update_entry(table, key, &previous, value)
     }
+}
+
+/// Whether an update with `changes` writes only to the primary tree of `table`.
+fn writes_one_entry(table: &TableSchema, changes: &[(usize, Value)]) -> bool {
+    let is_unaffected = |index: &IndexSchema| {
+        index.state == IndexState::Ready
+            && changes.iter().all(|change| !index.columns.contains(&table.columns[change.0].id))
+    };
+    !table.is_edge() && table.indexes.iter().all(is_unaffected)
+}
+
+/// Returns the encoded row `previous` after `changes`. The first `set_count` of them set the column
+/// at their position, and the others increment it.
+fn apply_changes(
+    table: &TableSchema,
+    key: &[u8],
+    previous: &[u8],
+    changes: &[(usize, Value)],
+    set_count: usize,
+) -> Result<Bytes> {
+    let mut row = table.decode_row(Direction::Outgoing, key, previous)?;
+    for (change_index, (position, mut value)) in changes.iter().cloned().enumerate() {
+        if change_index >= set_count {
+            let sum = add_numbers(&row[position], value);
+            value = sum.ok_or_else(|| create_overflow_error(table, key, position))?;
+        }
+        row[position] = value;
+    }
+    table.encode_value(&row)
 }
 
 /// Adds `increment` to `current`, where null counts as zero. Returns `None` on overflow.

@@ -304,6 +304,14 @@ impl<'a> Graph<'a> {
         self.write_trees(table, key, Some(previous), Some(value), Some(true))
     }
 
+    pub(crate) fn count_row_change(&mut self, table: &TableSchema) -> Result<()> {
+        self.transaction.check_size()?;
+        self.check_change_count(table, 1)?;
+        self.changed_row_count += 1;
+        self.record_table_change(&table.name);
+        Ok(())
+    }
+
     fn write_trees(
         &mut self,
         table: &TableSchema,
@@ -312,10 +320,7 @@ impl<'a> Graph<'a> {
         value: Option<Bytes>,
         exists: Option<bool>,
     ) -> Result<()> {
-        self.transaction.check_size()?;
-        self.check_change_count(table, 1)?;
-        self.changed_row_count += 1;
-        self.record_table_change(&table.name);
+        self.count_row_change(table)?;
         table.visit_tree_writes(key, previous, value, |tree, key, value| {
             let exists = exists.filter(|_| tree == table.get_primary_tree());
             self.transaction.write_entry(tree, key, value, exists);

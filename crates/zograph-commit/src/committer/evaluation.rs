@@ -17,7 +17,7 @@ use super::{Committer, spill};
 use crate::format::AttemptId;
 use crate::format::{Control, LogState, Record};
 use crate::operations::{Request, decide_request, find_replay};
-use crate::state::{CheckpointReads, Meter, PreparedRows, ReadSet, Validity};
+use crate::state::{CheckpointReads, Meter, PreparedRows, ReadSet, RowUpdate, Validity};
 use crate::{
     Error, ErrorCode, MAX_COMMIT_BYTES, Receipt, Result, Snapshot, Transaction, compute_digest,
 };
@@ -67,6 +67,8 @@ pub(super) struct Evaluation {
     pub(super) reads: ReadSet,
     /// What stays reserved for the next plan of a refused write, and for how long.
     pub(super) lease_request: Option<Box<(ReadSet, Duration)>>,
+    /// They have been applied to the values at `base`.
+    row_updates: Vec<RowUpdate>,
     /// Whether the outcome may depend on any job or bulk edit, rather than on the rows alone.
     pub(super) depends_on_control: bool,
     /// Holds the memory of the record until it is published.
@@ -84,18 +86,47 @@ impl Evaluation {
         assert!(error.code.is_fault(), "a decision cannot be replaced by {error}");
         (self.outcome, self.record, self.rows) =
             (Err(error), Record::default(), PreparedRows::default());
+        self.row_updates.clear();
         self.meter.release_memory();
     }
 
-    /// Whether `request` would have the same evaluation on `current`, the newest state.
-    pub(super) fn check_validity(&self, request: &Request, current: &Snapshot) -> Validity {
-        match self.validity {
+    /// Whether `request` would have this evaluation on `current`, the newest state, once its row
+    /// updates are applied to that state, which this does.
+    pub(super) fn check_validity(&mut self, request: &Request, current: &Snapshot) -> Validity {
+        let validity = match self.validity {
             Validity::Valid if self.has_same_control(request, current.get_control()) => {
                 self.reads.check_memtables(&self.base, current)
             }
             Validity::Valid => Validity::Invalid(None),
             validity => validity,
+        };
+        if validity != Validity::Valid {
+            return validity;
         }
+        for update in &mut self.row_updates {
+            if let Some(value) = update.find_later_value(self.base.version, current)
+                && !update.rebase_value(value, &mut self.record, &mut self.rows, &mut self.reads)
+            {
+                return Validity::Invalid(None);
+            }
+        }
+        Validity::Valid
+    }
+
+    /// Like [`Self::check_validity`], for any later state. It never returns `Unknown`.
+    async fn check_all_layers(&mut self, current: &Snapshot) -> Result<Validity> {
+        let validity = self.reads.check_all_layers(&self.base, current, &self.meter).await?;
+        if validity != Validity::Valid || self.base.version == current.version() {
+            return Ok(validity);
+        }
+        for update in &mut self.row_updates {
+            if let Some(value) = update.read_later_value(self.base.version, current).await?
+                && !update.rebase_value(value, &mut self.record, &mut self.rows, &mut self.reads)
+            {
+                return Ok(Validity::Invalid(None));
+            }
+        }
+        Ok(Validity::Valid)
     }
 
     /// Checks the reads of a heavy evaluation up to the present state, so that the sequencer has
@@ -109,7 +140,7 @@ impl Evaluation {
             self.validity = Validity::Invalid(None);
             return;
         }
-        match self.reads.check_all_layers(&self.base, &current, &self.meter).await {
+        match self.check_all_layers(&current).await {
             Ok(validity) => (self.validity, self.base) = (validity, current.state),
             Err(error) => self.decline(error),
         }
@@ -211,6 +242,8 @@ pub(super) async fn evaluate_request(
     meter.wait_for_slice().await;
     let depends_on_control = !transaction.edits.is_empty()
         || request.get_write().is_none_or(|write| write.job.is_some());
+    let logs_rows = transaction.commit.is_some() && !is_spilled && transaction.edits.is_empty();
+    let row_updates = if logs_rows { transaction.take_row_updates() } else { Vec::new() };
     let (record, reads) = transaction.finish();
     let (validity, rows) = (Validity::Valid, PreparedRows::default());
     let mut evaluation = Evaluation {
@@ -221,6 +254,7 @@ pub(super) async fn evaluate_request(
         rows,
         reads,
         lease_request,
+        row_updates,
         depends_on_control,
         meter,
     };

@@ -185,7 +185,7 @@ impl Sequencer {
                 self.release_reservation(queued.ticket);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
-            let validity = self.check_evaluation(&queued, &evaluation);
+            let validity = self.check_evaluation(&queued, &mut evaluation);
             if validity == Validity::Valid {
                 return self.finish_request(queued, evaluation);
             }
@@ -234,7 +234,7 @@ impl Sequencer {
         }
     }
 
-    fn check_evaluation(&self, queued: &QueuedRequest, evaluation: &Evaluation) -> Validity {
+    fn check_evaluation(&self, queued: &QueuedRequest, evaluation: &mut Evaluation) -> Validity {
         match &evaluation.outcome {
             // The collector may have deleted a file that only an older snapshot refers to.
             Err(Error { code: ErrorCode::Damaged, .. })

@@ -123,6 +123,12 @@ impl Record {
     }
 }
 
+fn write_row(key: &[u8], value: Option<&[u8]>, output: &mut Vec<u8>) {
+    write_slice(key, output);
+    output.push(value.is_some().into());
+    value.into_iter().for_each(|value| write_slice(value, output));
+}
+
 fn read_row<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
     match (read_slice(input)?, input.split_off_first()?) {
         (key, 0) => Some((key, None)),
@@ -140,12 +146,25 @@ impl Changes {
             key.len() + value.as_ref().map_or(0, Bytes::len) + 6
         };
         let mut buffer = Vec::with_capacity(rows.clone().map(measure_row).sum());
-        for (key, value) in rows {
-            write_slice(key, &mut buffer);
-            buffer.push(value.is_some().into());
-            value.iter().for_each(|value| write_slice(value, &mut buffer));
-        }
+        rows.for_each(|(key, value)| write_row(key, value.as_deref(), &mut buffer));
         Self { tree, rows: buffer.into() }
+    }
+
+    /// Replaces the value that is written at `key`. Returns false if there is none.
+    pub(crate) fn replace_value(&mut self, key: &[u8], value: &[u8]) -> bool {
+        let mut remainder = &self.rows[..];
+        loop {
+            let row_start = self.rows.len() - remainder.len();
+            let Some((row_key, row_value)) = read_row(&mut remainder) else { return false };
+            if row_key == key && row_value.is_some() {
+                let mut buffer = Vec::with_capacity(self.rows.len() + value.len());
+                buffer.extend_from_slice(&self.rows[..row_start]);
+                write_row(key, Some(value), &mut buffer);
+                buffer.extend_from_slice(remainder);
+                self.rows = buffer.into();
+                return true;
+            }
+        }
     }
 
     pub(crate) fn count_bytes(&self) -> usize {

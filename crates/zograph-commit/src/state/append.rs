@@ -40,6 +40,14 @@ impl PreparedRows {
         })
     }
 
+    /// Replaces the value of the row at `key` of `tree`. Returns false if there is no such row.
+    pub(super) fn replace_value(&mut self, tree: TreeId, key: &Bytes, value: Bytes) -> bool {
+        let trees = self.parts.iter().flat_map(|&(tree, count)| std::iter::repeat_n(tree, count));
+        let mut rows = trees.zip(&mut self.rows);
+        let row = rows.find(|(row_tree, row)| *row_tree == tree && row.get_change().0 == key);
+        row.map(|(_, row)| *row = HashedRow::new(key.clone(), Some(value))).is_some()
+    }
+
     /// Adds the rows of the write-ID index and of the commit log for the commit that led to `state`.
     fn index_commit(&mut self, commit: CommitInfo, state: &LogState) {
         let CommitInfo {

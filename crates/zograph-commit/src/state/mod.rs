@@ -9,6 +9,7 @@ mod layout;
 mod meter;
 mod prefetched;
 mod read_set;
+mod row_update;
 mod snapshot;
 mod snapshot_list;
 mod transaction;
@@ -22,6 +23,7 @@ pub(crate) use meter::Meter;
 pub use prefetched::Prefetcher;
 pub use read_set::WriteFilter;
 pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
+pub(crate) use row_update::RowUpdate;
 pub use snapshot::Snapshot;
 pub(crate) use snapshot_list::SnapshotList;
 pub use transaction::{

@@ -15,6 +15,7 @@ use zograph_table::{Cell, Entry, KeyRange, Layer, Run, ScanOptions, Scanner, Tre
 
 use super::gaps::Gaps;
 use super::prefetched::PrefetchedReads;
+use super::row_update::{MAX_UPDATE_COUNT, MAX_UPDATED_VALUE_BYTES, RowUpdate};
 use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot, WriteFilter};
 use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
 use crate::{Error, ErrorCode, KeyGenerator, Result};
@@ -85,6 +86,7 @@ pub struct Transaction {
     size_error: Option<Error>,
     writes: BTreeMap<TreeId, Rows>,
     written_bytes: usize,
+    row_updates: Vec<RowUpdate>,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
     pub(crate) edits: Vec<Edit>,
@@ -150,6 +152,7 @@ impl Transaction {
             size_error: None,
             writes: BTreeMap::new(),
             written_bytes: 0,
+            row_updates: Vec::new(),
             edited_layers: BTreeMap::new(),
             edits: Vec::new(),
             commit: None,
@@ -169,6 +172,7 @@ impl Transaction {
     pub async fn get(&self, tree: TreeId, key: &[u8]) -> Result<Option<Bytes>> {
         self.begin_read().await?;
         if let Some(value) = self.find_write(tree, key) {
+            self.watch_updated_value(tree, key);
             self.count_entry(value.as_ref().map_or(0, Bytes::len));
             return Ok(value.clone());
         }
@@ -185,6 +189,7 @@ impl Transaction {
         convert: impl Fn(&[u8]) -> Option<T>,
     ) -> Option<T> {
         if let Some(value) = self.find_write(tree, key) {
+            self.watch_updated_value(tree, key);
             return convert(value.as_ref()?);
         }
         let (layers, stamp, mut result) =
@@ -517,6 +522,55 @@ impl Transaction {
         self.write_entry(tree, key, Some(value), None);
     }
 
+    /// Replaces the value of `key` in the user tree `tree` by the result of `compute_value`, or
+    /// returns false if the key has no row. Unless the transaction also reads the row, a concurrent
+    /// change of it only repeats that call.
+    pub async fn update_value(
+        &mut self,
+        tree: TreeId,
+        key: Bytes,
+        compute_value: impl Fn(&[u8]) -> Result<Bytes> + Send + Sync + 'static,
+    ) -> Result<bool> {
+        let is_stored =
+            self.find_write(tree, &key).is_none() && !self.edited_layers.contains_key(&tree);
+        let previous_value = match is_stored {
+            true => self.get_stored_cell(tree, &key, true).await?.and_then(|cell| cell.value),
+            false => self.get(tree, &key).await?,
+        };
+        let value = previous_value.as_deref().map(&compute_value).transpose();
+        let previous_value = previous_value.filter(|previous_value| {
+            is_stored
+                && value.is_ok()
+                && previous_value.len() <= MAX_UPDATED_VALUE_BYTES
+                && self.row_updates.len() < MAX_UPDATE_COUNT
+        });
+        if is_stored {
+            let existed = previous_value.is_some().then_some(true);
+            self.record_read(|reads| reads.add_key(tree, &key, existed));
+        }
+        let Some(value) = value? else { return Ok(false) };
+        self.write_entry(tree, key.clone(), Some(value), Some(true));
+        if let Some(previous_value) = previous_value {
+            let compute_value = Box::new(compute_value);
+            self.row_updates.push(RowUpdate { tree, key, previous_value, compute_value });
+        }
+        Ok(true)
+    }
+
+    /// If [`Self::update_value`] has written `key`, makes the transaction depend on its earlier value,
+    /// and returns the index of that update.
+    fn watch_updated_value(&self, tree: TreeId, key: &[u8]) -> Option<usize> {
+        let index = self.row_updates.iter().position(|it| it.tree == tree && it.key == key)?;
+        self.record_read(|reads| reads.add_key(tree, key, None));
+        Some(index)
+    }
+
+    /// Takes the updates, which the caller must apply to the latest values of their rows. Otherwise
+    /// [`Self::finish`] makes the transaction depend on the values that they have read.
+    pub(crate) fn take_row_updates(&mut self) -> Vec<RowUpdate> {
+        std::mem::take(&mut self.row_updates)
+    }
+
     /// Deletes `key`.
     pub fn delete(&mut self, tree: TreeId, key: Bytes) {
         self.write_entry(tree, key, None, None);
@@ -542,6 +596,9 @@ impl Transaction {
         value: Option<Bytes>,
         exists: Option<bool>,
     ) {
+        if let Some(index) = self.watch_updated_value(tree, &key) {
+            self.row_updates.swap_remove(index);
+        }
         let (key_bytes, entry_bytes) =
             (measure_entry(&key, None), measure_entry(&key, value.as_ref()));
         self.written_bytes += entry_bytes;
@@ -717,6 +774,9 @@ impl Transaction {
             reply: None,
         };
         let mut reads = self.read_set.map(Mutex::into_inner).unwrap_or_default();
+        for RowUpdate { tree, key, .. } in self.row_updates {
+            reads.add_key(tree, &key, None);
+        }
         reads.sort();
         (record, reads)
     }

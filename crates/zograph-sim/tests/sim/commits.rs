@@ -148,6 +148,8 @@ fn a_large_commit_lands_although_others_keep_changing_what_it_reads() {
         session.cluster.simulator.set_stall_probability(0.3);
         let change = create_commit([
             Step::IncrementBalance { id: 1, amount: 1 },
+            // The second increment reads the result of the first, and so depends on the balance.
+            Step::IncrementBalance { id: 1, amount: 1 },
             Step::Fill { row_count: 2000, label: 1 },
         ]);
         for index in 0.. {

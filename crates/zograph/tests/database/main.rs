@@ -26,4 +26,5 @@ mod read_progress;
 mod reads;
 mod rebases;
 mod receipts;
+mod row_updates;
 mod schema_merges;

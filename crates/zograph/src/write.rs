@@ -147,7 +147,7 @@ impl Database {
         }
     }
 
-    /// Returns a random write ID of 128 bits.
+    /// Returns a new write ID: the time in milliseconds, then 80 random bits.
     pub fn generate_write_id(&self) -> String {
         generate_write_id(self.store().runtime())
     }

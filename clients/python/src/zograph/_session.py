@@ -45,7 +45,8 @@ def build_request(method: str, path: str, fields: Mapping[str, Any]) -> Request:
 
 
 def generate_write_id() -> str:
-    return secrets.token_hex(16)
+    """Returns the time in milliseconds and 80 random bits. Ascending IDs are cheaper to index."""
+    return f"{time.time_ns() // 1_000_000:012x}{secrets.token_hex(10)}"
 
 
 def _create_reply_error(cause: msgspec.DecodeError) -> errors.OutcomeUnknownError:

@@ -72,9 +72,11 @@ pub(crate) struct Attempt {
     pub(crate) request: Arc<Request>,
 }
 
-/// Returns a random write ID of 128 bits.
+/// Returns a write ID of 32 hexadecimal digits: the Unix time in milliseconds, then 80 random bits.
+///
+/// A new ID thus sorts after the older runs of the write-ID index, and its lookup reads none of them.
 pub fn generate_write_id(runtime: &Runtime) -> String {
-    format!("{:032x}", runtime.generate_u128())
+    format!("{:012x}{:020x}", runtime.read_wall_clock_ms(), runtime.generate_u128() >> 48)
 }
 
 impl Request {

@@ -19,6 +19,7 @@
 //! | `peer` | Calls other processes; the failure detector |
 //! | `log` | Fetches the log, and holds the latest state |
 //! | `upgrade` | Moves a database of an earlier format to this one |
+//! | `replica` | Makes the reads of writes for a committer |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |

@@ -18,6 +18,7 @@ use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuo
 use crate::heads::read_database_id;
 use crate::identity::{Identity, create_missing_database_error};
 use crate::log::retry_after_missing_file;
+use crate::replica::ReplicaCheckpoints;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
 use crate::upgrade::{upgrade_database, upgrade_on_read};
@@ -49,6 +50,7 @@ pub struct Node {
     pub(crate) context: Arc<Context>,
     branches: Arc<Mutex<OpenBranches>>,
     read_handler: Arc<OnceLock<ReadHandler>>,
+    pub(crate) replica_checkpoints: Arc<ReplicaCheckpoints>,
 }
 
 impl Node {
@@ -99,7 +101,6 @@ impl Node {
             options,
             counters: Counters::default(),
             history,
-            replica_checkpoints: <_>::default(),
             identity: Identity::default(),
             upgrade_on_read: |context| Box::pin(upgrade_on_read(context)),
             is_shut_down: AtomicBool::new(false),
@@ -108,13 +109,15 @@ impl Node {
         let context = Arc::new(context);
         let caches = (Arc::downgrade(&context), Arc::downgrade(&branches));
         context.tables.memory().add_evictor(MemoryClass::Cache, move || {
-            if let Some(context) = caches.0.upgrade() {
-                context.history.evict_all();
-                context.replica_checkpoints.evict_all();
-            }
+            caches.0.upgrade().inspect(|context| context.history.evict_all());
             caches.1.upgrade().inspect(|branches| branches.lock().evict_idle_branches(0));
         });
-        Self { context, branches, read_handler: Arc::default() }
+        Self {
+            context,
+            branches,
+            read_handler: Arc::default(),
+            replica_checkpoints: Arc::default(),
+        }
     }
 
     /// The object store.

@@ -75,23 +75,29 @@ pub(crate) fn rank_replicas<'a>(
 }
 
 /// Makes the process of `context` answer [`PrefetchWrite`].
-pub(crate) fn register_handler(context: &Arc<Context>) {
-    let weak_context = Arc::downgrade(context);
+pub(crate) fn register_handler(context: &Arc<Context>, checkpoints: &Arc<ReplicaCheckpoints>) {
+    let (weak_context, weak_checkpoints) = (Arc::downgrade(context), Arc::downgrade(checkpoints));
+    context.tables.memory().add_evictor(MemoryClass::Cache, move || {
+        weak_checkpoints.upgrade().inspect(|it| it.0.lock().clear());
+    });
+    let weak_checkpoints = Arc::downgrade(checkpoints);
     context.cluster.set_handler::<PrefetchWrite, _>(move |request| {
-        let task = (weak_context.upgrade())
-            .map(|it| it.pools.evaluations.spawn(prefetch_write(it.clone(), request)));
+        let task = weak_context.upgrade().zip(weak_checkpoints.upgrade()).map(|(context, it)| {
+            let entry = it.get_entry(request.epoch);
+            context.pools.evaluations.spawn(prefetch_write(context.clone(), entry, request))
+        });
         async move { task?.await }
     });
 }
 
 async fn prefetch_write(
     context: Arc<Context>,
-    PrefetchRequest { epoch, checkpoint, write_id, payload }: PrefetchRequest,
+    entry: Arc<EpochCheckpoint>,
+    PrefetchRequest { checkpoint, write_id, payload, .. }: PrefetchRequest,
 ) -> Option<CheckpointReads> {
     let deadline = Instant::now() + PREFETCH_TIMEOUT;
     let mode = context.evaluator.get_prefetch_mode(&payload)?;
-    let load = context.replica_checkpoints.get_entry(epoch).get_snapshot(&context, checkpoint);
-    let snapshot = timeout_at(deadline, load).await.ok()??;
+    let snapshot = timeout_at(deadline, entry.get_snapshot(&context, checkpoint)).await.ok()??;
     let meter = Arc::new(Meter::new(context.tables.memory().clone()));
     meter.add_memory(payload.len() * RESULT_BYTES_PER_PAYLOAD_BYTE);
     meter.reserve_memory().ok()?;
@@ -135,10 +141,6 @@ impl ReplicaCheckpoints {
         entries.push_front((epoch, entry.clone()));
         entries.truncate(MAX_EPOCH_COUNT);
         entry
-    }
-
-    pub(crate) fn evict_all(&self) {
-        self.0.lock().clear();
     }
 }
 

@@ -25,7 +25,6 @@ pub(crate) use run_queue::RunQueue;
 use crate::flow::{PerClass, SenderId};
 use crate::format::Epoch;
 use crate::identity::Identity;
-use crate::replica::ReplicaCheckpoints;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
 use crate::{
@@ -55,7 +54,6 @@ pub(crate) struct Context {
     pub(crate) counters: Counters,
     pub(crate) swap_hedge_delay: AdaptiveDelay,
     pub(crate) history: HistoryCache,
-    pub(crate) replica_checkpoints: ReplicaCheckpoints,
     pub(crate) identity: Identity,
     /// Upgrades a database of an earlier format, or says why this process must not.
     pub(crate) upgrade_on_read: fn(Arc<Context>) -> BoxFuture<'static, Result<()>>,

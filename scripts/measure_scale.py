@@ -47,6 +47,7 @@ FIGURES = {
     "cores": ["committer_cores", "server_total_cores", "emulator_cores"],
     "busiest": ["busiest_servers_cores"],
     "mib": ["server_median_peak_mib", "server_max_peak_mib"],
+    "refusals": ["refusal_cause_1"],
 }
 MIN_AVAILABLE_KIB = 4 << 20
 

@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::http::{
     HttpClient, PROXY_TIMEOUT, RequestError, Response, encode_body, encode_query_value,
 };
+use crate::refusals::RefusalCounts;
 
 const LOG_PAGE_SIZE: usize = 1000;
 
@@ -23,6 +24,7 @@ const LOG_PAGE_SIZE: usize = 1000;
 pub(crate) struct Api {
     pub cluster: Arc<Cluster>,
     pub client: Arc<HttpClient>,
+    pub refusal_counts: Arc<RefusalCounts>,
 }
 
 #[derive(Clone, Copy)]
@@ -83,7 +85,7 @@ impl Attempts {
     ) -> Option<Duration> {
         let backoff = Duration::from_millis(5 << self.count.min(7));
         match result {
-            Ok(response) if matches!(response.status, 429 | 503) => {
+            Ok(response) if response.is_refusal() => {
                 self.refusal_count += 1;
                 self.is_retry_after_missing |= response.retry_after.is_none();
                 policy
@@ -128,11 +130,11 @@ pub(crate) struct Page<Row> {
 impl Api {
     pub(crate) fn new(cluster: Arc<Cluster>, use_http2: bool) -> Self {
         let client = Arc::new(cluster.create_client(use_http2));
-        Self { cluster, client }
+        Self { cluster, client, refusal_counts: Arc::default() }
     }
 
     pub(crate) fn with_token(&self, token: &str) -> Self {
-        Self { cluster: self.cluster.clone(), client: Arc::new(self.client.with_token(token)) }
+        Self { client: Arc::new(self.client.with_token(token)), ..self.clone() }
     }
 
     /// Sends one request to one server, and resends the same bytes to other servers.
@@ -159,6 +161,11 @@ impl Api {
                     Some(result) = pending.next() => result,
                     () = tokio::time::sleep_until(resend_time.into()), if resend_time < deadline => break,
                 };
+                if let Ok(response) = &result
+                    && response.is_refusal()
+                {
+                    self.refusal_counts.record_refusal(response);
+                }
                 let delay = attempts.record_result(&result, policy);
                 resend_time = Instant::now() + delay.unwrap_or_default();
                 if delay.is_none() || (resend_time >= deadline && pending.is_empty()) {

@@ -132,6 +132,11 @@ impl Response {
         (200..300).contains(&self.status)
     }
 
+    /// Whether the request had no effect and may be resent.
+    pub(crate) fn is_refusal(&self) -> bool {
+        matches!(self.status, 429 | 503)
+    }
+
     /// Whether the API asks the client to resend the request.
     pub(crate) fn is_retryable(&self) -> bool {
         matches!(self.status, 429 | 503 | 504)

@@ -17,6 +17,7 @@ mod http;
 mod meter;
 mod model;
 mod open_loop;
+mod refusals;
 mod report;
 mod scenarios;
 mod session;

@@ -461,6 +461,7 @@ impl Session {
     /// Verifies everything that was recorded, and completes `report`.
     pub(crate) async fn finish(&self, mut report: Report) -> Result<Report> {
         let cluster = self.cluster();
+        self.api.refusal_counts.add_figures(&mut report);
         for name in &self.options.metric_names {
             let values = cluster.read_metric_of_all(&format!("zograph_{name}")).await;
             report.add(format!("metric_{name}"), values.into_iter().sum::<Option<f64>>());

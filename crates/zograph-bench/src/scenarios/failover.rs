@@ -74,8 +74,18 @@ impl Request {
     }
 }
 
+/// Returns the committer of `main`. Beside those of forks, it is the one that commits fastest.
 pub(super) async fn find_committer(cluster: &Cluster) -> Result<usize> {
-    let committers = cluster.find_committers().await;
+    let mut committers = cluster.find_committers().await;
+    if committers.len() > 1 {
+        let counts_before = cluster.read_metric_of_all("zograph_commits_total").await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let counts_after = cluster.read_metric_of_all("zograph_commits_total").await;
+        committers.sort_by_key(|&index| {
+            let counts = counts_after[index].zip(counts_before[index]);
+            std::cmp::Reverse(counts.map(|(after, before)| (after - before) as u64))
+        });
+    }
     committers.first().copied().context("no server reports that it is the committer")
 }
 

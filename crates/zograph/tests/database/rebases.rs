@@ -29,7 +29,7 @@ const SETUP: [(&str, &str); 2] = [
         "CREATE NODE TABLE Symbol(id STRING PRIMARY KEY, file STRING, size INT64, OWNED BY File VIA file);
          CREATE NODE TABLE Item(id INT64 PRIMARY KEY, size INT64);
          CREATE INDEX ON File(size);
-         UNWIND ['a', 'busy', 'gone', 'target'] AS path CREATE (:File {path: path});
+         UNWIND ['a', 'busy', 'gone', 'spare', 'target'] AS path CREATE (:File {path: path});
          CREATE (:Symbol {id: 's', file: 'a'}), (:Symbol {id: 't', file: 'a'})",
     ),
     (
@@ -273,4 +273,23 @@ async fn a_row_local_statement_delays_inserts_into_its_table_by_one_evaluation_w
             "{text}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_counts_the_second_endpoint_that_a_dropped_edge_loses_meanwhile() {
+    let (harness, evaluator) = create_database().await;
+    harness.commit("work", json!([upsert_import("spare", "target")])).await;
+    harness.commit("main", json!([delete_file("target")])).await;
+    let merge = |branch| {
+        let request = json!({"branch": branch, "source": "work", "on_conflict": "target"});
+        harness.database.merge_branch(parse(request))
+    };
+    let delete_endpoint = async {
+        evaluator.delay_started.notified().await;
+        harness.commit("main", json!([delete_file("spare")])).await;
+        harness.fork("serial", "main").await;
+    };
+    let (response, ()) = tokio::join!(biased; merge("main"), delete_endpoint);
+    let counts = [response, merge("serial").await].map(|it| it.unwrap().resolved_conflict_count);
+    assert_eq!(counts, [3, 3]);
 }

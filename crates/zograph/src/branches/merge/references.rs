@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use zograph_commit::Result;
-use zograph_graph::{Record, TableId, TableSchema, run_sorted_lookups};
+use zograph_graph::{Direction, Record, TableId, TableSchema, run_sorted_lookups};
 use zograph_store::boxed_future;
 
 use super::{
@@ -21,7 +21,9 @@ use super::{
     rows::RowState,
     units::UnitHashes,
 };
-use crate::branches::{ConflictKind, OnConflict, PAGE_KEY_COUNT, candidates::split_keys};
+use crate::branches::{
+    ConflictKind, OnConflict, PAGE_KEY_COUNT, candidates::split_keys, state::State,
+};
 
 /// A row of the result that needs a node: an endpoint, or its owner.
 #[derive(Clone)]
@@ -292,25 +294,49 @@ impl ReferenceResolver {
     pub(super) async fn guard_replaced_rows(&mut self, side: &SideChanges<'_>) -> Result<()> {
         for plan in side.tables.iter().filter(|plan| !plan.get_table().is_edge()) {
             let table = plan.get_table();
-            let list_units = |id: TableId| {
-                Vec::from_iter(
-                    self.replaced_units.iter().filter(|it| it.0 == id).map(|it| it.1.clone()),
-                )
-            };
-            let mut node_keys = list_units(table.id);
-            let rows = side.decisions.rows.list_entries().filter(|entry| entry.0 == table.id);
-            node_keys.extend(rows.map(|entry| entry.1.clone()));
-            if let Some(owner) = table.owner {
-                node_keys
-                    .extend(side.kept.list_owned_keys(table.id, &list_units(owner.table)).await?);
-            }
+            let node_keys = self.list_replaced_keys(side, side.kept, table).await?;
             for edges in side.tables.iter().map(TablePlan::get_table) {
                 if edges.endpoints.is_some_and(|nodes| [nodes.from, nodes.to].contains(&table.id)) {
                     node_keys.iter().for_each(|key| self.guards.insert(edges.id, key));
                 }
             }
         }
+        self.guard_replaced_edges(side).await
+    }
+
+    /// Guards the endpoints of the edges that references have replaced. The kept side may lack such
+    /// an edge, so deleting an endpoint changes no guarded row, and yet is one more conflict.
+    async fn guard_replaced_edges(&mut self, side: &SideChanges<'_>) -> Result<()> {
+        for table in side.tables.iter().map(TablePlan::get_table) {
+            let Some(endpoints) = table.endpoints else { continue };
+            for key in self.list_replaced_keys(side, side.applied, table).await? {
+                let [from, to, _] = table.split_edge_key(Direction::Outgoing, &key)?;
+                self.guards.insert(endpoints.from, from);
+                self.guards.insert(endpoints.to, to);
+            }
+        }
         Ok(())
+    }
+
+    /// Lists the rows of `table` that references have replaced, singly or with their units in `state`.
+    async fn list_replaced_keys(
+        &self,
+        side: &SideChanges<'_>,
+        state: &State,
+        table: &TableSchema,
+    ) -> Result<Vec<Bytes>> {
+        let list_units = |id: TableId| {
+            Vec::from_iter(
+                self.replaced_units.iter().filter(|it| it.0 == id).map(|it| it.1.clone()),
+            )
+        };
+        let mut keys = list_units(table.id);
+        let rows = side.decisions.rows.list_entries().filter(|entry| entry.0 == table.id);
+        keys.extend(rows.map(|entry| entry.1.clone()));
+        if let Some(owner) = table.owner {
+            keys.extend(state.list_owned_keys(table.id, &list_units(owner.table)).await?);
+        }
+        Ok(keys)
     }
 }
 

@@ -12,11 +12,11 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use zograph_store::{Task, boxed_future};
-use zograph_table::{FileNamer, KeyRange, Layer, Run, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TreeId};
 
 use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, decode_row};
 use crate::operations::{
-    BACKUP_JOB_KIND, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
+    BACKUP_JOB_KIND, FirstJob, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
     MaintenanceOperation, Request, RewriteWriter, check_length, encode_first_job_key,
     encode_write_id_key, validate_write_id,
 };
@@ -82,13 +82,27 @@ impl Job {
 
     /// Returns the version at which the first job with this job's write ID was opened. Jobs count
     /// since the last one that failed with a refusal, after which no client resends its request.
+    ///
+    /// It is a `Conflict` if a release that did not record that version has opened an earlier job.
+    #[boxed_future]
     pub async fn read_first_version(&self) -> Result<u64> {
         let Some(hash) = self.entry.write_id_hash else { return Ok(self.base.version()) };
-        let first_job = self.base.get_row(SETTING_TREE, &encode_first_job_key(hash)).await?;
-        Ok(match first_job {
-            Some::<(JobId, u64)>((id, version)) if id != self.id() => version,
-            _ => self.base.version(),
-        })
+        let cell = self.base.get(SETTING_TREE, &encode_first_job_key(hash)).await?;
+        // The rows of a system tree are stamped with positions.
+        let (position, row) = cell.map(|cell| (cell.version, cell.value)).unwrap_or_default();
+        let first_job: FirstJob = decode_row("first job", &row.unwrap_or_default())?;
+        let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
+        let mut write_ids = self.base.scan(SETTING_TREE, range, ScanOptions::default());
+        while !first_job.follows_refusal
+            && let Some(entry) = write_ids.next().await?
+        {
+            if entry.version < position && entry.value.map(crate::compute_digest) == Some(hash) {
+                let message = "the first job of this write_id precedes an upgrade, so the commits \
+                               since then are unknown; send it again if its input is still current";
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+        }
+        Ok(if first_job.id == self.id() { self.base.version() } else { first_job.base_version })
     }
 
     /// Sets the progress that the next heartbeat publishes. `phase` is cut to 32 bytes.

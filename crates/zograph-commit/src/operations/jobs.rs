@@ -147,8 +147,16 @@ pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
 }
 
-/// The key of the ID and the base version of the first job of a write ID. The row exists until a job
-/// with that write ID succeeds or is refused. Like the write ID, it does not expire.
+/// The first job of a write ID since the last one that was refused.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FirstJob {
+    pub(crate) id: JobId,
+    pub(crate) base_version: u64,
+    pub(crate) follows_refusal: bool,
+}
+
+/// The key of a [`FirstJob`]. A refusal empties the row, and a success deletes it. Like the write ID,
+/// it does not expire.
 pub(crate) fn encode_first_job_key(write_id_hash: [u8; 16]) -> Bytes {
     [&b"first-job/"[..], &write_id_hash].concat().into()
 }
@@ -206,9 +214,11 @@ async fn open_job(
         let key = encode_write_id_key(&id.encode_key());
         transaction.put(SETTING_TREE, key, write_id.clone().into());
         let key = encode_first_job_key(compute_digest(write_id));
-        if !transaction.contains(SETTING_TREE, &key).await? {
-            let first_job = encode_row(&(id, transaction.snapshot().version()));
-            transaction.put(SETTING_TREE, key, first_job);
+        let row = transaction.get(SETTING_TREE, &key).await?;
+        if row.as_ref().is_none_or(Bytes::is_empty) {
+            let base_version = transaction.snapshot().version();
+            let first_job = FirstJob { id, base_version, follows_refusal: row.is_some() };
+            transaction.put(SETTING_TREE, key, encode_row(&first_job));
         }
     }
     transaction.edits.push(Edit::OpenJob(job));
@@ -239,9 +249,11 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         if write_id_hash.is_some() && !is_restartable(&status.state) {
             transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key()));
         }
-        let is_fault = matches!(&status.state, JobState::Failed(error) if error.code.is_fault());
-        if let Some(hash) = write_id_hash.filter(|_| !is_fault) {
-            transaction.delete(SETTING_TREE, encode_first_job_key(hash));
+        match (write_id_hash.map(encode_first_job_key), &status.state) {
+            (None, _) => {}
+            (_, JobState::Failed(error)) if error.code.is_fault() => {}
+            (Some(key), JobState::Failed(_)) => transaction.put(SETTING_TREE, key, Bytes::new()),
+            (Some(key), _) => transaction.delete(SETTING_TREE, key),
         }
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));

@@ -148,6 +148,13 @@ impl Evaluator for CounterEvaluator {
             let sum: u64 = rows.into_iter().map(|(_, value)| decode_count(Some(value))).sum();
             transaction.put(COUNTER_TREE, "sum".into(), sum.to_le_bytes().to_vec().into());
             return Ok(Bytes::new());
+        } else if operation == "delete-settings" {
+            let (tree, range) =
+                (zograph_commit::format::SETTING_TREE, KeyRange::with_prefix(key.as_bytes()));
+            for (key, _) in transaction.scan(tree, range, usize::MAX).await? {
+                transaction.delete(tree, key);
+            }
+            return Ok(Bytes::new());
         } else if operation == "stale" {
             transaction.request_lease(Duration::from_secs(2));
             transaction.watch_range(COUNTER_TREE, KeyRange::with_prefix(key.as_bytes()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
-use zograph_commit::{Branch, Counter, ErrorCode, NodeOptions, Result};
+use zograph_commit::{Branch, Counter, ErrorCode, JobRequest, NodeOptions, Result};
 use zograph_emulator::Profile;
 
 use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_increments};
@@ -90,6 +90,22 @@ async fn reservation_of_a_stale_plan_ends_with_its_resend_or_its_timeout() -> Re
     branch.write(create_write("last", "add s")).await?;
     assert_eq!(start.elapsed().as_secs(), 2);
     assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_ends_with_its_job() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    let request = JobRequest { write_id: Some("job".into()), ..JobRequest::new("update") };
+    let job = branch.open_maintenance_job(request).await?;
+    let write = zograph_commit::Write { job: Some(job.id()), ..create_write("job", "stale s") };
+    branch.write(write).await.unwrap_err();
+    let start = Instant::now();
+    let fail_job =
+        job.fail(zograph_commit::Error::new(zograph_commit::ErrorCode::Conflict, "test"));
+    tokio::try_join!(biased; branch.write(create_write("waiter", "add s")), fail_job)?;
+    assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
     Ok(())
 }
 

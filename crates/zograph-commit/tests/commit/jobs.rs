@@ -77,3 +77,24 @@ async fn job_that_promotes_a_backup_during_a_slow_head_read_is_reported_as_runni
     copy.delay_head_gets(1, Duration::ZERO);
     assert_eq!(observer.get_job(job.id()).await.unwrap().state, JobState::Running);
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_version_is_a_conflict_once_after_a_job_of_an_earlier_release() -> Result<()> {
+    use zograph_commit::{Error, ErrorCode, JobRequest, NodeOptions};
+    let cluster =
+        Cluster::start(1, zograph_emulator::Profile::S3, 1, true, NodeOptions::default()).await?;
+    let branch = cluster.get_main(0)?;
+    let request = JobRequest { write_id: Some("import".into()), ..JobRequest::new("load") };
+    let open_job = || branch.open_maintenance_job(request.clone());
+    open_job().await?.fail(Error::new(ErrorCode::Unavailable, "stopped")).await?;
+    // 0.2.0 did not write this row.
+    branch.write(crate::cluster::create_write("downgrade", "delete-settings first-job/")).await?;
+    for code in [ErrorCode::Unavailable, ErrorCode::Conflict] {
+        let job = open_job().await?;
+        assert_eq!(job.read_first_version().await.map_err(|it| it.code), Err(ErrorCode::Conflict));
+        job.fail(Error::new(code, "failed")).await?;
+    }
+    let job = open_job().await?;
+    assert_eq!(job.read_first_version().await?, job.base().version());
+    Ok(())
+}

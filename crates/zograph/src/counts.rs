@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Transaction, WriteVisibility, format::encode_row};
-use zograph_graph::{Schema, TableSchema, check_existence};
+use zograph_graph::{Direction, Schema, TableSchema, check_existence};
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, ScanOptions, TreeId};
 
@@ -159,6 +159,24 @@ async fn read_layers(
     Ok(Some(rows))
 }
 
+/// Compares two values of the row `key`, each with the definition of its table. A column that the old
+/// definition lacks has its default there, even if the value holds what it had before a drop.
+fn are_rows_equal(
+    key: &[u8],
+    (old_table, old): (&TableSchema, &[u8]),
+    (table, new): (&TableSchema, &[u8]),
+) -> Result<bool> {
+    if old_table.columns == table.columns {
+        return table.are_values_equal(key, old, new);
+    }
+    let old_row = old_table.decode_row(Direction::Outgoing, key, old)?;
+    let new_row = table.decode_row(Direction::Outgoing, key, new)?;
+    let mut values = table.columns.iter().zip(&new_row).skip(table.key_column_count);
+    Ok(values.all(|(column, value)| {
+        value == old_table.find_column_by_id(column.id).map_or(&column.default, |it| &old_row[it])
+    }))
+}
+
 /// Adds the changes of the tables that get or lose runs. Returns false if they are too large, since
 /// the time of a load, a restore or a drop in the committer must not depend on its size.
 async fn count_bulk_changes(
@@ -191,9 +209,11 @@ async fn count_bulk_changes(
             continue;
         }
         transaction.watch_tree(tree);
+        let old_table = old_schema.find_table_by_id(table.id).map_or(table, |it| it);
         for (key, old_value) in old_rows {
             match (old_value, new_rows.remove(&key).flatten()) {
-                (Some(old), Some(new)) if table.are_values_equal(&key, &old, &new)? => {}
+                (Some(old), Some(new))
+                    if are_rows_equal(&key, (old_table, &old), (table, &new))? => {}
                 (old, new) => counts.add_change(old.is_some(), new.is_some()),
             }
         }

@@ -506,3 +506,19 @@ async fn adopting_merge_does_not_name_an_unchanged_table() {
     assert_eq!(tables[0], "File");
     assert_eq!(tables, ["File"], "the merge names an unchanged table");
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_whose_dropped_column_returns_count_as_updated_with_or_without_adoption() {
+    let harness = Harness::create(1).await;
+    harness.commit("main", upsert_files("old", 3, 1)).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", upsert_files("old", 1, 2)).await;
+    harness.commit("work", upsert_files("new", 1_100, 1)).await;
+    harness.run_script("main", "ALTER TABLE File DROP size").await;
+    harness.fork("adopting", "main").await;
+    for branch in ["main", "adopting"] {
+        let request = json!({"branch": branch, "source": "work", "on_conflict": "source"});
+        let response = harness.database.merge_branch(parse(request)).await.unwrap();
+        assert_eq!(response.write.counts.unwrap().updated, 3, "{branch}");
+    }
+}

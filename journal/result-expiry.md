@@ -16,4 +16,7 @@ The status of a job no longer has its own copy of the result. These ways to eras
 Nobody compacts a deleted branch, so `gc` runs the same job there before it deletes the branch's log segments.
 A backup compares the write-ID records of two histories without their results, since only one of them may have been erased.
 
+The first version rewrote only the write-ID index, and its test looked only there. A model tester found the bytes in the old file: a checkpoint packs all small
+trees into one, and the commit log still referred to it. The job now rewrites the small runs of the other system trees too.
+
 Job statuses that 0.2.0 wrote keep their copy until `gc` deletes them. No call returns it.

@@ -5,10 +5,11 @@
 
 use bytes::Bytes;
 use zograph_store::boxed_future;
-use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner};
+use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
 
 use crate::format::{
     LOG_TREE, LogEntry, SETTING_TREE, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
+    is_system_tree,
 };
 use crate::operations::{ERASED_POSITION_KEY, MaintenanceOperation, Request};
 use crate::{Branch, Claim, ErrorCode, Job, JobRequest, Result, Rewrite, Snapshot};
@@ -16,6 +17,27 @@ use crate::{Branch, Claim, ErrorCode, Job, JobRequest, Result, Rewrite, Snapshot
 fn scan_run(snapshot: &Snapshot, run: &Run, changed_after: Option<u64>) -> Scanner {
     let options = ScanOptions { changed_after, bypass_cache: true, ..ScanOptions::default() };
     snapshot.tables().scan(&[Layer::Run(run.clone())], KeyRange::all(), u64::MAX, options)
+}
+
+/// Rewrites the small runs of the other system trees. A checkpoint packs them into one file with
+/// the results, and that file stays while any run refers to it.
+async fn unpack_system_trees(job: &Job, snapshot: &Snapshot) -> Result<()> {
+    for &tree in snapshot.layout.trees.keys() {
+        if !is_system_tree(tree) || tree == WRITE_ID_TREE {
+            continue;
+        }
+        for run in job.list_claimed_runs(snapshot, tree) {
+            if run.may_be_packed() {
+                let (inputs, keys) = (vec![run.id()], KeyRange::all());
+                let tables = snapshot.tables();
+                let output =
+                    tables.merge_runs(job.namer(), &[run], keys, TombstonePolicy::Keep, 1).await?;
+                let outputs = output.into_iter().collect();
+                job.publish_rewrite(Rewrite { tree, inputs, outputs, purged_version: 0 }).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Branch {
@@ -34,8 +56,13 @@ impl Branch {
         if expired_position <= erased_position.unwrap_or(0) {
             return Ok(());
         }
+        let mut has_unpacked = false;
         for run in &runs {
             if self.has_expired_results(snapshot, run, erased_position).await? {
+                if !has_unpacked {
+                    unpack_system_trees(job, snapshot).await?;
+                    has_unpacked = true;
+                }
                 self.rewrite_results(job, snapshot, run).await?;
             }
         }
@@ -52,7 +79,7 @@ impl Branch {
                 && self.has_expired_results(snapshot, run, erased_position).await?
             {
                 let request = JobRequest {
-                    claim: Claim::Trees(vec![WRITE_ID_TREE]),
+                    claim: Claim::All,
                     creates_branch: true,
                     ..JobRequest::new(crate::compaction::JOB_KIND)
                 };

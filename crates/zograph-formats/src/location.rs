@@ -25,6 +25,12 @@ impl Locator {
         Self { name: name.into(), unit: "document" }
     }
 
+    /// Whether the input has a name such as `words.txt` or `words.tsv.gz`.
+    pub(crate) fn has_text_extension(&self) -> bool {
+        let mut extensions = self.name.rsplit('.').take(2);
+        extensions.any(|it| it.eq_ignore_ascii_case("tsv") || it.eq_ignore_ascii_case("txt"))
+    }
+
     /// Returns text such as `files.csv, line 7`.
     pub fn describe_record(&self, record_number: u64) -> String {
         format!("{}, {} {record_number}", self.name, self.unit)

@@ -15,6 +15,13 @@ const MAX_PACKED_MEMTABLE_BYTES: u64 = 8 << 20;
 /// A memtable and the last version to write.
 type FlushInput = (Arc<Memtable>, u64);
 
+impl Run {
+    /// Whether the run is small enough to share its file with runs of other trees.
+    pub fn may_be_packed(&self) -> bool {
+        self.fragment_count() == 1 && self.stored_bytes() <= 2 * MAX_PACKED_MEMTABLE_BYTES
+    }
+}
+
 impl TableStore {
     /// Writes the newest entry per key, tombstones included, of each memtable up to its version.
     /// Returns one run per input, in order, or `None` for an input without such entries.

@@ -187,10 +187,12 @@ impl Layout {
         Ok(true)
     }
 
-    /// Refuses a valid `record` whose lines are other valid rows if its quotes are text. Many programs
-    /// write tabs or `|` without quoting, whereas `,` and `;` imply RFC 4180.
+    /// Refuses a valid `record` whose first and last lines are valid rows if its quotes are text.
+    /// Many programs write tabs or `|` without quoting, whereas `,` and `;` imply RFC 4180.
     fn check_quoting(&self, record: &str, fields: &[Field<'_>]) -> Result<()> {
-        if self.is_quoting_known || b",;".contains(&self.dialect.delimiter) {
+        // A file with one column shows no delimiter, so only its name tells that it is not CSV.
+        let is_plain_list = self.positions.len() == 1 && self.target.locator.has_text_extension();
+        if self.is_quoting_known || (b",;".contains(&self.dialect.delimiter) && !is_plain_list) {
             return Ok(());
         }
         // `""` and a doubled quote within one line come from a quoting writer, unlike `"""text"""`.
@@ -200,9 +202,13 @@ impl Layout {
             !field.text.is_empty()
                 && (!has_doubled_quote || field.text.as_bytes().contains(&self.dialect.terminator))
         };
-        if !fields.iter().filter(|field| field.is_quoted).any(may_be_text)
-            || self.parse_without_quoting(record).is_err()
-        {
+        if !fields.iter().filter(|field| field.is_quoted).any(may_be_text) {
+            return Ok(());
+        }
+        // A line in between may be a faulty row, so it is no evidence of quoting.
+        let mut lines = record.split(char::from(self.dialect.terminator));
+        let mut outer_lines = [lines.next(), lines.next_back()].into_iter().flatten();
+        if outer_lines.any(|line| self.parse_without_quoting(line).is_err()) {
             return Ok(());
         }
         Err(create_invalid_request_error(format!(
@@ -211,14 +217,11 @@ impl Layout {
         )))
     }
 
-    fn parse_without_quoting(&self, lines: &str) -> Result<()> {
+    fn parse_without_quoting(&self, line: &str) -> Result<bool> {
         let dialect = Dialect { quoting: Quoting::None, ..self.dialect };
-        let mut tokenizer = Tokenizer::new(dialect, lines, 0);
-        let (mut fields, mut row) = (Vec::new(), self.target.create_default_row());
-        while let Some(record) = tokenizer.read_record(&mut fields)? {
-            self.parse_record(record, &fields, &mut row)?;
-        }
-        Ok(())
+        let mut fields = Vec::new();
+        Tokenizer::new(dialect, line, 0).read_record(&mut fields)?;
+        self.parse_record(line, &fields, &mut self.target.create_default_row())
     }
 
     fn parse_field(&self, field: &Field<'_>, position: usize, value: &mut Value) -> Result<()> {

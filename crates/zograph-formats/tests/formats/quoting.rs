@@ -34,6 +34,20 @@ fn a_record_that_is_valid_with_and_without_quoting_is_refused() {
 }
 
 #[test]
+fn neither_one_column_nor_a_faulty_row_hides_the_ambiguity() {
+    let error = read_texts("id\ttext\n1\t\"a\n2\n3\tb\"\n", json!({})).unwrap_err();
+    assert!(error.message.contains("--quoting none"), "{error}");
+    let table = define_table(&[("word", "string")]);
+    let read_words = |name: &str| {
+        let mut input = create_input(b"word\n\"\nsaid\nx\"\n", ReadOptions::default());
+        input.name = name.into();
+        read_rows(&table, input)
+    };
+    assert!(read_words("words.tsv").unwrap_err().message.contains("--quoting none"));
+    assert_eq!(read_words("words.csv").unwrap().len(), 1);
+}
+
+#[test]
 fn unambiguous_quoting_needs_no_option() {
     for (content, expected) in [
         ("id\ttext\n1\t\"two\nlines\"\n", "two\nlines"),

@@ -63,9 +63,14 @@ async fn collection_erases_the_result_rows_of_a_deleted_branch() {
     send_statement(&writer, "task", "old").await;
     writer.database.delete_branch(parse(json!({"branch": "task", "force": true}))).await.unwrap();
     assert!(has_stored_rows(&cluster, "task", "old").await);
+    let earlier_files = cluster.list_keys(".parquet");
+    writer.get_branch("task").checkpoint().await.unwrap();
+    let result_files = &cluster.list_keys(".parquet") - &earlier_files;
+    assert_eq!(result_files.len(), 1);
     expire_history(&cluster).await;
     assert!(!has_stored_rows(&cluster, "task", "old").await);
     assert_eq!(send_statement(&writer, "task", "old").await["rows_expired"], true);
     expire_history(&cluster).await;
+    assert!(result_files.is_disjoint(&cluster.list_keys("")));
     cluster.assert_undamaged().await;
 }

@@ -171,7 +171,7 @@ impl TableStore {
             return Ok(None);
         };
         // The row cache replaces an excerpt, since it is denser and is searched first.
-        let (load, excerpt_key) = self.load_row(&entry.fragment, &index, handle, key);
+        let (load, excerpt_key) = self.load_row(run, &entry.fragment, &index, handle, key);
         let block = load.await?;
         let Ok(row_index) = block.keys.search(key) else {
             if let Some(excerpt_key) = &excerpt_key {
@@ -182,7 +182,9 @@ impl TableStore {
             // filters of runs that hold nearly every requested key take no cache space.
             if filter.is_none()
                 && filter_extent.length <= cache.get_extent_capacity() / MIN_CACHED_FILTER_COUNT
-                && self.find_shared_cache().is_none_or(|it| it.admit_extent(file, filter_extent))
+                && self
+                    .find_shared_cache()
+                    .is_none_or(|it| it.admit_filter(run, file, filter_extent))
             {
                 self.prefetch_filter(&entry.fragment, *filter_extent);
             }

@@ -245,6 +245,7 @@ impl TableStore {
     /// also returns its key in the cache.
     pub(crate) fn load_row(
         &self,
+        run: &Run,
         fragment: &Fragment,
         index: &FragmentIndex,
         handle: &BlockHandle,
@@ -257,7 +258,7 @@ impl TableStore {
         let chunk = fragment.find_block_chunk(index, handle, self.0.options.chunk_bytes);
         if let Some(shared) = self.find_shared_cache()
             && let range = Arc::new(KeyRange::from_key(key))
-            && let Some(load) = shared.load_excerpt(chunk, handle, range.clone())
+            && let Some(load) = shared.load_excerpt(run, chunk, handle, range.clone())
         {
             return (load, Some(ItemKey::Excerpt(chunk.file, handle.extent.offset, range)));
         }

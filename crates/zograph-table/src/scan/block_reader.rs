@@ -232,7 +232,7 @@ impl BlockReader {
     /// it, up to about `target_bytes`, and reads them with one request. Returns false if the queue
     /// has blocks, and no memory for more.
     fn queue_blocks(&mut self, target_bytes: u64) -> bool {
-        let Self { tables, range, policy, reservation, .. } = self;
+        let Self { tables, run, range, policy, reservation, .. } = self;
         let Some(fragment) = &mut self.fragment else { return true };
         let blocks = &fragment.index.blocks[fragment.remaining_blocks.clone()];
         let can_skip =
@@ -295,7 +295,7 @@ impl BlockReader {
             }
             let is_short = blocks.len() == 1 && fragment.start_key.is_some() && range.end.is_some();
             let load_excerpt = |shared: SharedCache| {
-                shared.load_excerpt(chunk, &blocks[0], range.copy_bounds().into())
+                shared.load_excerpt(run, chunk, &blocks[0], range.copy_bounds().into())
             };
             requested_blocks = match shared.filter(|_| is_short).and_then(load_excerpt) {
                 Some(load) => vec![BlockSource::Cache(load)],

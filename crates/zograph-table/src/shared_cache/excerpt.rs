@@ -15,11 +15,15 @@ use super::{Chunk, SharedCache};
 use crate::cache::{ItemKey, Load, Promise};
 use crate::format::{Block, BlockHandle, Extent, FileSlice, KeyList};
 use crate::memory::MIN_COUNTED_BLOCK_BYTES;
-use crate::{Entry, FileId, KeyRange, Result};
+use crate::{Entry, FileId, KeyRange, Result, Run};
 
-/// A block or a filter costs about as much to transfer and decode as this many lookups do. So it is
-/// loaded once it has had that many recent misses.
-const LOCAL_ADMISSION_MISS_COUNT: u32 = 16;
+/// A block costs its caller about as much to transfer and decode as this many calls do. So it is
+/// loaded once it has needed that many recently.
+const BLOCK_ADMISSION_CALL_COUNT: u32 = 3;
+/// The same for lookups that share one call, and for the absent keys of a filter.
+const ADMISSION_LOOKUP_COUNT: u32 = 16;
+/// Decoded blocks take about this multiple of their stored size.
+const DECODED_SIZE_FACTOR: u64 = 4;
 /// If the rows of a response would have more bytes, the owner sends the stored block instead.
 const MAX_EXCERPT_BYTES: usize = 16 << 10;
 
@@ -51,16 +55,39 @@ type Lookups = (Vec<Arc<KeyRange>>, Vec<Promise>);
 pub(super) struct QueuedLookups(Mutex<HashMap<(FileId, u64), Lookups, FixedState>>);
 
 impl SharedCache {
-    /// Records a miss of the block or filter at `extent`, and returns whether to load it.
-    pub(crate) fn admit_extent(&self, file: FileId, extent: &Extent) -> bool {
-        let hash = Chunk::new(file, extent.get_range()).compute_hash();
-        self.state.extent_misses.record_miss(hash) >= LOCAL_ADMISSION_MISS_COUNT
+    /// Records that the uncached filter at `extent` of `run` would have excluded a key, and returns
+    /// whether to load it.
+    pub(crate) fn admit_filter(&self, run: &Run, file: FileId, extent: &Extent) -> bool {
+        self.has_space_for(run) || self.record_miss(file, extent) >= ADMISSION_LOOKUP_COUNT
+    }
+
+    /// The same for a lookup in the uncached block at `extent`.
+    fn admit_block(&self, run: &Run, file: FileId, extent: &Extent) -> bool {
+        let queued_lookups = &self.state.queued_lookups.0;
+        let queued_count = queued_lookups.lock().get(&(file, extent.offset)).map(|it| it.0.len());
+        match queued_count {
+            Some(queued_count) => queued_count as u32 >= ADMISSION_LOOKUP_COUNT,
+            None if self.has_space_for(run) => true,
+            None => self.record_miss(file, extent) >= BLOCK_ADMISSION_CALL_COUNT,
+        }
+    }
+
+    /// Whether all of `run` could stay in the local cache, so that lookups would only delay its load.
+    fn has_space_for(&self, run: &Run) -> bool {
+        let cache = &self.tables.0.cache;
+        run.stored_bytes() <= cache.get_extent_capacity() / DECODED_SIZE_FACTOR
+            && cache.has_free_space()
+    }
+
+    fn record_miss(&self, file: FileId, extent: &Extent) -> u32 {
+        self.state.extent_misses.record_miss(Chunk::new(file, extent.get_range()).compute_hash())
     }
 
     /// Loads a block with at least those rows of the uncached block of `handle` that are in `range`.
     /// Returns `None` if the caller should load the whole block.
     pub(crate) fn load_excerpt(
         &self,
+        run: &Run,
         chunk: Chunk,
         handle: &BlockHandle,
         range: Arc<KeyRange>,
@@ -72,7 +99,7 @@ impl SharedCache {
             return Some(load);
         }
         if handle.memory_bytes as usize >= MIN_COUNTED_BLOCK_BYTES
-            || self.admit_extent(chunk.file, &handle.extent)
+            || self.admit_block(run, chunk.file, &handle.extent)
         {
             return None;
         }

@@ -20,6 +20,8 @@ use crate::fixture::{
 
 /// The run has the even numbers below this one.
 const NUMBER_LIMIT: u64 = 12_000;
+/// Too small for the decoded blocks of the run, so lookups go to the owners.
+const CACHE_BYTES: u64 = 220 << 10;
 
 struct Server {
     tables: TableStore,
@@ -106,7 +108,7 @@ async fn each_chunk_is_fetched_once_for_all_servers() {
 
 #[tokio::test(start_paused = true)]
 async fn lookups_in_one_block_share_a_call_and_hot_blocks_stay_local() {
-    let fleet = Fleet::start(4, LARGE_CACHE_BYTES).await;
+    let fleet = Fleet::start(4, CACHE_BYTES).await;
     let (tables, layers) = (&fleet.servers[0].tables, [Layer::Run(fleet.run.clone())]);
     let get_entry = |index: usize| tables.get(&layers, &fleet.entries[index].key, 0);
     let count_calls = || tables.get_shared_cache_statistics().call_count;
@@ -119,10 +121,19 @@ async fn lookups_in_one_block_share_a_call_and_hot_blocks_stay_local() {
     assert!((0..8).all(|index| get_entry(index).now_or_never().is_some()));
     assert_eq!(count_calls(), call_count + 1);
 
-    for index in 8..16 {
+    for index in 8..10 {
         get_entry(index).await.unwrap();
     }
-    assert!((16..50).all(|index| get_entry(index).now_or_never().is_some()));
+    assert!((10..50).all(|index| get_entry(index).now_or_never().is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_of_a_run_that_fits_stay_local_from_the_first_lookup() {
+    let fleet = Fleet::start(4, LARGE_CACHE_BYTES).await;
+    let (tables, layers) = (&fleet.servers[0].tables, [Layer::Run(fleet.run.clone())]);
+    let get_entry = |index: usize| tables.get(&layers, &fleet.entries[index].key, 0);
+    get_entry(0).await.unwrap();
+    assert!((1..50).all(|index| get_entry(index).now_or_never().is_some()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,7 +171,7 @@ async fn faulty_owners_cost_only_bounded_time() {
     use NetworkFault::{Damage, Delay, Refusal, Silence};
     for fault in [Refusal, Silence, Damage, Delay(Duration::from_millis(400))] {
         for faulty_count in [1, 3] {
-            let fleet = Fleet::start(4, LARGE_CACHE_BYTES).await;
+            let fleet = Fleet::start(4, CACHE_BYTES).await;
             let layers = [Layer::Run(fleet.run.clone())];
             for entry in fleet.entries.iter().step_by(1000) {
                 fleet.servers[3].tables.get(&layers, &entry.key, 0).await.unwrap();
@@ -178,7 +189,7 @@ async fn faulty_owners_cost_only_bounded_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_paused_owner_is_skipped_and_used_again_when_it_resumes() {
-    let fleet = Fleet::start(2, LARGE_CACHE_BYTES).await;
+    let fleet = Fleet::start(2, CACHE_BYTES).await;
     fleet.network.set_fault("1", Some(NetworkFault::Silence));
     let start = Instant::now();
     fleet.check_reads(0).await;
@@ -196,11 +207,11 @@ async fn a_paused_owner_is_skipped_and_used_again_when_it_resumes() {
 
 #[tokio::test(start_paused = true)]
 async fn empty_stale_and_contradictory_lists_give_the_same_answers() {
-    let mut fleet = Fleet::start(2, LARGE_CACHE_BYTES).await;
+    let mut fleet = Fleet::start(2, CACHE_BYTES).await;
     fleet.fixture.store.delete(vec![MEMBER_LIST_KEY.to_owned()]).await.unwrap();
     assert!(fleet.servers[0].cluster.read_members().await.unwrap().is_empty());
     for _ in 0..3 {
-        fleet.add_server(fleet.fixture.open_tables(LARGE_CACHE_BYTES), PEER_PROTOCOL).await;
+        fleet.add_server(fleet.fixture.open_tables(CACHE_BYTES), PEER_PROTOCOL).await;
     }
     let sizes = fleet.servers.iter().map(|it| it.cluster.get_cache_group().count_members());
     assert_eq!(Vec::from_iter(sizes), [1, 2, 1, 2, 3]);
@@ -209,7 +220,7 @@ async fn empty_stale_and_contradictory_lists_give_the_same_answers() {
 
 #[tokio::test(start_paused = true)]
 async fn members_of_another_database_or_release_change_no_answer() {
-    let mut fleet = Fleet::start(1, LARGE_CACHE_BYTES).await;
+    let mut fleet = Fleet::start(1, CACHE_BYTES).await;
     // The same seed gives its files the same names, with other rows.
     let other_database = Fixture::new(fleet.fixture.options);
     let other_run = other_database.write_run(&create_entries(0..NUMBER_LIMIT / 2)).await;
@@ -217,9 +228,9 @@ async fn members_of_another_database_or_release_change_no_answer() {
         .map(|(fixture, run)| async move { fixture.open_tables(0).list_files(run).await });
     assert_eq!(files.await, other_files.await);
     let empty_database = TableStore::new(Store::in_memory(Runtime::seeded(2)), 1 << 20);
-    fleet.add_server(other_database.open_tables(LARGE_CACHE_BYTES), PEER_PROTOCOL).await;
+    fleet.add_server(other_database.open_tables(CACHE_BYTES), PEER_PROTOCOL).await;
     fleet.add_server(empty_database, PEER_PROTOCOL).await;
-    fleet.add_server(fleet.fixture.open_tables(LARGE_CACHE_BYTES), PEER_PROTOCOL + 1).await;
+    fleet.add_server(fleet.fixture.open_tables(CACHE_BYTES), PEER_PROTOCOL + 1).await;
     fleet.refresh_lists().await;
     fleet.check_reads(0).await;
     assert!(fleet.count_fallbacks(0) > 0);
@@ -230,7 +241,7 @@ async fn members_of_another_database_or_release_change_no_answer() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_file_is_an_error_only_until_it_is_repaired() {
-    let fleet = Fleet::start(3, LARGE_CACHE_BYTES).await;
+    let fleet = Fleet::start(3, CACHE_BYTES).await;
     let (store, layers) = (&fleet.fixture.store, [Layer::Run(fleet.run.clone())]);
     let mut originals = Vec::new();
     for object in store.list("data/").await.unwrap().iter().filter(|it| it.key.ends_with("parquet"))
@@ -253,7 +264,7 @@ async fn a_damaged_file_is_an_error_only_until_it_is_repaired() {
 
 #[tokio::test(start_paused = true)]
 async fn an_owner_without_memory_leaves_its_misses_to_the_caller() {
-    let fleet = Fleet::start(2, LARGE_CACHE_BYTES).await;
+    let fleet = Fleet::start(2, CACHE_BYTES).await;
     let memory = fleet.servers[1].tables.memory();
     let _reservation = memory.force_reserve(MemoryClass::Job, memory.get_capacity_bytes());
     fleet.check_reads(0).await;
@@ -267,7 +278,7 @@ async fn full_caches_fetch_blocks_instead_of_chunks() {
     let entries = create_entries(0..60_000);
     fleet.fixture.options.fragment_rows = 60_000;
     let layers = [Layer::Run(fleet.fixture.write_run(&entries).await)];
-    fleet.add_server(fleet.fixture.open_tables(LARGE_CACHE_BYTES), PEER_PROTOCOL).await;
+    fleet.add_server(fleet.fixture.open_tables(CACHE_BYTES), PEER_PROTOCOL).await;
     for index in 0..1000 {
         let key = &entries[index * 7919 % entries.len()].key;
         assert!(fleet.servers[2].tables.get(&layers, key, 0).await.unwrap().is_some());

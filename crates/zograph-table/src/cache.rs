@@ -42,7 +42,7 @@ pub(crate) const MAX_CACHED_ROW_BYTES: usize = 4096;
 pub struct CacheStatistics {
     /// Rows and blocks that were served from memory.
     pub hit_count: u64,
-    /// Blocks, filters, indexes, manifests and lookups that needed the disk, a peer or the store.
+    /// Blocks, filters, indexes and manifests that needed the disk, a peer or the store.
     pub miss_count: u64,
     /// Ranged gets for this process's reads and for those of its peers, without hedges and retries.
     pub store_get_count: u64,

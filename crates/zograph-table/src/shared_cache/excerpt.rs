@@ -105,7 +105,6 @@ impl SharedCache {
         }
         let (load, promise) = cache.claim_item(key);
         if let Some(promise) = promise {
-            cache.count_miss();
             self.queue_lookup(chunk, *handle, range, promise);
         }
         Some(load)
@@ -125,6 +124,7 @@ impl SharedCache {
         promises.push(promise);
         if promises.len() == 1 {
             drop(queued);
+            self.tables.0.cache.count_miss();
             self.tables.runtime().spawn(self.clone().complete_lookups(chunk, handle)).detach();
         }
     }

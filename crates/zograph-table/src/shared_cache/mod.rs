@@ -10,6 +10,7 @@
 mod caller;
 mod chunk;
 mod excerpt;
+mod fill_window;
 mod frequency;
 mod owner;
 mod transfer;
@@ -18,21 +19,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use serde::Serialize;
-use tokio::sync::Semaphore;
 use zograph_cluster::{CacheGroup, Cluster, Priority, Service};
 use zograph_store::RetryBudget;
 
 pub(crate) use self::chunk::Chunk;
 use self::excerpt::{LookupKeys, QueuedLookups};
+use self::fill_window::FillWindow;
 use self::frequency::FrequencyTable;
 use self::owner::ReadExtent;
 use self::transfer::{INITIAL_HANDOVER_CREDIT, ReadChunk, StoreChunk};
 use crate::memory::get_read_priority;
 use crate::{TableOptions, TableStore};
-
-/// Further misses of an owner read only their extents, so that filling an empty cache leaves
-/// bandwidth for commits.
-const MAX_CHUNK_LOAD_COUNT: usize = 8;
 
 /// What one process has done for, and through, the shared cache.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -66,7 +63,7 @@ pub(crate) struct SharedCacheState {
     extent_misses: FrequencyTable,
     /// The recent misses of the chunks that this process owns.
     chunk_misses: FrequencyTable,
-    chunk_loads: Arc<Semaphore>,
+    fill_window: FillWindow,
     queued_lookups: QueuedLookups,
     /// While it is positive, the previous owner of a chunk is asked before the store.
     handover_credit: AtomicI64,
@@ -100,7 +97,7 @@ impl TableStore {
                 budget: RetryBudget::default(),
                 extent_misses: FrequencyTable::new(capacity_bytes, block_bytes as u64),
                 chunk_misses: FrequencyTable::new(capacity_bytes, chunk_bytes),
-                chunk_loads: Arc::new(Semaphore::new(MAX_CHUNK_LOAD_COUNT)),
+                fill_window: FillWindow::default(),
                 queued_lookups: QueuedLookups::default(),
                 handover_credit: AtomicI64::new(INITIAL_HANDOVER_CREDIT),
                 is_exiting: AtomicBool::new(false),

@@ -6,9 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use zograph_cluster::Service;
 
+use super::fill_window::FillPermit;
 use super::{Chunk, SharedCache};
 use crate::cache::{Cacheable, ItemKey, Load};
 use crate::format::{Extent, FileSlice};
@@ -106,7 +106,10 @@ impl SharedCache {
                 let is_whole_chunk = loaded == target.chunk;
                 let result = cache.fetch_bytes(loaded, is_whole_chunk && target.is_owner, extents);
                 promise.complete(result.await.map(|bytes| StoredBytes { bytes, is_whole_chunk }));
-                drop((permit, reservation));
+                drop(reservation);
+                if let Some(permit) = permit {
+                    permit.release_when_due().await;
+                }
             };
             self.tables.runtime().spawn(task).detach();
         }
@@ -133,14 +136,14 @@ impl SharedCache {
         Ok(slice.bytes)
     }
 
-    fn admit_chunk(&self, target: ChunkTarget) -> Option<OwnedSemaphorePermit> {
+    fn admit_chunk(&self, target: ChunkTarget) -> Option<FillPermit> {
         let (cache, length) = (&self.tables.0.cache, target.chunk.get_length());
         if !target.is_owner || length > cache.get_extent_capacity() / MIN_CACHED_CHUNK_COUNT {
             return None;
         }
         let count_misses = || self.state.chunk_misses.record_miss(target.chunk.compute_hash());
         let is_worthwhile = cache.has_free_space() || count_misses() >= CHUNK_ADMISSION_MISS_COUNT;
-        is_worthwhile.then(|| self.state.chunk_loads.clone().try_acquire_owned().ok())?
+        is_worthwhile.then(|| self.state.fill_window.try_acquire(self.group.count_members()))?
     }
 
     pub(super) fn reserve_memory(&self, byte_count: u64) -> Option<Reservation> {

@@ -17,7 +17,7 @@ use crate::cache::ItemKey;
 
 /// A new member asks previous owners until their misses exceed twice their hits by this many. After
 /// a start of all servers, that costs each a few calls.
-pub(super) const INITIAL_HANDOVER_CREDIT: i64 = 8;
+pub(super) const INITIAL_HANDOVER_CREDIT: i64 = 4;
 const MAX_HANDOVER_CREDIT: i64 = 64;
 
 const CONCURRENT_TRANSFER_COUNT: usize = 4;

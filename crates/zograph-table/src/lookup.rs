@@ -1,6 +1,8 @@
 //! Point lookups.
 
 use std::pin::{Pin, pin};
+use std::slice;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
@@ -14,6 +16,15 @@ use crate::{Cell, Layer, Result, Run, TableStore};
 /// A filter is loaded only if the cache can hold this many of its size.
 const MIN_CACHED_FILTER_COUNT: u64 = 8;
 
+/// The lookup of one key in the layers of a tree.
+struct Search<'a> {
+    key: &'a [u8],
+    hash: u64,
+    max_version: u64,
+    /// Whether the filter of the layer whose lookup was started last has matched the key.
+    has_filter_match: AtomicBool,
+}
+
 impl TableStore {
     /// The entry of `key` in the first of `layers` that has one, tombstones included.
     /// `max_version` limits memory layers only.
@@ -26,18 +37,17 @@ impl TableStore {
         key: &[u8],
         max_version: u64,
     ) -> Result<Option<Cell>> {
-        let hash = hash_key(key);
-        for (index, layer) in layers.iter().enumerate() {
-            let mut lookup = pin!(self.get_in_layer(layer, key, hash, max_version));
-            match lookup.as_mut().now_or_never().transpose()? {
-                Some(None) => {}
-                Some(cell) => return Ok(cell),
-                None => {
-                    let lower_layers = &layers[index + 1..];
-                    return self
-                        .get_concurrently(lookup, lower_layers, key, hash, max_version)
-                        .await;
-                }
+        let has_filter_match = AtomicBool::new(false);
+        let search = Search { key, hash: hash_key(key), max_version, has_filter_match };
+        let mut layers = layers.iter();
+        while let Some(layer) = layers.next() {
+            let mut lookup = pin!(self.get_in_layer(layer, &search));
+            let cell = match lookup.as_mut().now_or_never() {
+                Some(result) => result?,
+                None => self.get_concurrently(lookup, &mut layers, &search).await?,
+            };
+            if cell.is_some() {
+                return Ok(cell);
             }
         }
         Ok(None)
@@ -104,19 +114,20 @@ impl TableStore {
         Ok(sizes)
     }
 
-    /// Continues the `pending` lookup together with those in the `layers` below it.
+    /// Continues the `pending` lookup together with those in the `layers` below it, down to the first
+    /// whose filter matches. That one has the key in 999 of 1,000 cases.
     async fn get_concurrently(
         &self,
         pending: Pin<&mut (dyn Future<Output = Result<Option<Cell>>> + Send + '_)>,
-        layers: &[Layer],
-        key: &[u8],
-        hash: u64,
-        max_version: u64,
+        layers: &mut slice::Iter<'_, Layer>,
+        search: &Search<'_>,
     ) -> Result<Option<Cell>> {
         let mut lookups = FuturesOrdered::new();
         lookups.push_back(pending.left_future().right_future());
-        for layer in layers {
-            let mut lookup = Box::pin(self.get_in_layer(layer, key, hash, max_version));
+        while !search.has_filter_match.load(Relaxed)
+            && let Some(layer) = layers.next()
+        {
+            let mut lookup = Box::pin(self.get_in_layer(layer, search));
             match (&mut lookup).now_or_never() {
                 Some(Ok(None)) => {}
                 Some(result) => {
@@ -135,22 +146,17 @@ impl TableStore {
         Ok(None)
     }
 
-    async fn get_in_layer(
-        &self,
-        layer: &Layer,
-        key: &[u8],
-        hash: u64,
-        max_version: u64,
-    ) -> Result<Option<Cell>> {
+    async fn get_in_layer(&self, layer: &Layer, search: &Search<'_>) -> Result<Option<Cell>> {
+        search.has_filter_match.store(false, Relaxed);
         match layer {
-            Layer::Memory(memtable) => Ok(memtable.get(key, max_version)),
-            Layer::Run(run) if run.may_contain(key) => self.get_in_run(run, key, hash).await,
+            Layer::Memory(memtable) => Ok(memtable.get(search.key, search.max_version)),
+            Layer::Run(run) if run.may_contain(search.key) => self.get_in_run(run, search).await,
             Layer::Run(_) => Ok(None),
         }
     }
 
-    async fn get_in_run(&self, run: &Run, key: &[u8], hash: u64) -> Result<Option<Cell>> {
-        let cache = &self.0.cache;
+    async fn get_in_run(&self, run: &Run, search: &Search<'_>) -> Result<Option<Cell>> {
+        let (cache, &Search { key, hash, .. }) = (&self.0.cache, search);
         if let Some(cell) = cache.get_row(run.id(), key, hash) {
             return Ok(cell);
         }
@@ -170,6 +176,7 @@ impl TableStore {
         let Some(handle) = index.blocks.get(index.block_keys.count_keys_below(key)) else {
             return Ok(None);
         };
+        search.has_filter_match.store(filter.is_some(), Relaxed);
         // The row cache replaces an excerpt, since it is denser and is searched first.
         let (load, excerpt_key) = self.load_row(run, &entry.fragment, &index, handle, key);
         let block = load.await?;

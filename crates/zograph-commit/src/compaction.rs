@@ -298,7 +298,7 @@ impl Worker<'_> {
     }
 
     fn start_part(&self, plan: &Plan, range: &KeyRange) -> Task<Result<Option<Run>>> {
-        let (tables, namer) = (self.snapshot.tables().clone(), self.job.namer().clone());
+        let (tables, namer) = (self.snapshot.get_merge_tables(plan.tree), self.job.namer().clone());
         let (inputs, range) = (plan.inputs.clone(), range.clone());
         // Queues here, in key order, because a scheduler with several threads starts tasks in any.
         let mut permit = Box::pin(maybe_done(unconstrained(self.permits.clone().acquire_owned())));

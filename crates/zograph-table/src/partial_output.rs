@@ -18,7 +18,9 @@ impl TableStore {
         write: impl FnOnce(Self) -> F,
     ) -> Result<T> {
         let uploaded_keys = UploadedKeys::default();
-        write(Self(self.0.clone(), Some(uploaded_keys.clone()))).await.inspect_err(|_| {
+        let mut tables = self.clone();
+        tables.1.uploaded_keys = Some(uploaded_keys.clone());
+        write(tables).await.inspect_err(|_| {
             let (store, keys) = (self.store().clone(), std::mem::take(&mut *uploaded_keys.lock()));
             // Garbage collection removes the files that remain.
             self.runtime().spawn(async move { drop(store.delete(keys).await) }).detach();

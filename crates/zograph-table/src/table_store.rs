@@ -75,7 +75,15 @@ pub(crate) struct TableStoreState {
 
 /// Reads and writes runs in a [`Store`] through one bounded cache. Clones share the cache.
 #[derive(Clone)]
-pub struct TableStore(pub(crate) Arc<TableStoreState>, pub(crate) Option<UploadedKeys>);
+pub struct TableStore(pub(crate) Arc<TableStoreState>, pub(crate) WriteSettings);
+
+/// What applies only to the writes through one handle.
+#[derive(Clone, Default)]
+pub(crate) struct WriteSettings {
+    pub uploaded_keys: Option<UploadedKeys>,
+    /// Limits [`TableOptions::filter_rows`].
+    pub max_filter_rows: Option<u32>,
+}
 
 impl TableStore {
     /// Uses at most `cache_bytes` for rows, blocks, filters, indexes, manifests and responses.
@@ -103,7 +111,13 @@ impl TableStore {
         let (shared_cache, extension) = Default::default();
         let state =
             TableStoreState { store, cache, disk_cache, shared_cache, options, memory, extension };
-        Self(Arc::new(state), None)
+        Self(Arc::new(state), WriteSettings::default())
+    }
+
+    /// Returns a handle that writes filter partitions of at most `row_count` rows.
+    #[must_use]
+    pub fn limit_filter_rows(&self, row_count: u32) -> Self {
+        Self(self.0.clone(), WriteSettings { max_filter_rows: Some(row_count), ..self.1.clone() })
     }
 
     /// Returns the value that a higher layer keeps with these tables, such as a cache of what it

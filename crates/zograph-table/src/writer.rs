@@ -146,12 +146,16 @@ impl TableStore {
         cache_fill_bytes: u64,
     ) -> Result<FragmentFileBuilder> {
         let file = namer.generate(self.runtime(), FileKind::Fragment);
-        FragmentFileBuilder::new(file, self.0.options, cache_fill_bytes)
+        let mut options = self.0.options;
+        if let Some(max_row_count) = self.1.max_filter_rows {
+            options.filter_rows = options.filter_rows.min(max_row_count as usize);
+        }
+        FragmentFileBuilder::new(file, options, cache_fill_bytes)
     }
 
     pub(crate) async fn upload_file(&self, file: FinishedFile) -> Result<()> {
         let key = file.file.to_key();
-        if let Some(uploaded_keys) = &self.1 {
+        if let Some(uploaded_keys) = &self.1.uploaded_keys {
             uploaded_keys.lock().push(key.clone());
         }
         // The transfers are faster than the put, so the owners have the file before it is published.

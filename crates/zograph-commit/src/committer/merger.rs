@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, Run, RunId, TableStore, TreeId};
 
 use super::Committer;
 use super::create_tombstone_policy;
@@ -43,6 +43,7 @@ pub(super) struct MergePlan {
     pub(super) runs: Vec<Run>,
     /// Nothing lies beneath the runs, so their tombstones hide nothing.
     is_bottom: bool,
+    tables: TableStore,
 }
 
 impl MergePlan {
@@ -80,6 +81,7 @@ pub(super) fn plan_merges(
             tree: id,
             runs: candidates[range].iter().flatten().copied().cloned().collect(),
             is_bottom,
+            tables: snapshot.get_merge_tables(id),
         })
     });
     plans.collect()
@@ -149,14 +151,13 @@ fn choose_runs_with_tombstones(
 pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> Result<()> {
     let file_sequence = committer.heads.get_latest().map_or(0, |it| it.head.get_file_sequence());
     let namer = FileNamer { owner: committer.scope.name().owner(), sequence: file_sequence };
-    // Two ranges at a time leave the other cores to commits.
-    let tables = &committer.scope.context.tables;
     let purged_version = match committer.view.get_published().filter(|_| plan.is_bottom) {
         Some(published) => published.snapshot.choose_purged_version(plan.tree, &plan.runs).await?,
         None => 0,
     };
     let tombstones = create_tombstone_policy(purged_version);
-    let output = tables.merge_runs(&namer, &plan.runs, KeyRange::all(), tombstones, 2).await?;
+    // Two ranges at a time leave the other cores to commits.
+    let output = plan.tables.merge_runs(&namer, &plan.runs, KeyRange::all(), tombstones, 2).await?;
     let rewrite = Rewrite {
         tree: plan.tree,
         inputs: plan.runs.iter().map(Run::id).collect(),

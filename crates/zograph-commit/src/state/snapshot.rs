@@ -15,8 +15,12 @@ use super::{CheckpointReads, Layout};
 use crate::Result;
 use crate::format::{
     Checkpoint, CheckpointTree, Control, LOG_TREE, LogEntry, LogState, OrderedRun, SEGMENT_TREE,
-    Segment, decode_row, is_system_tree,
+    Segment, WRITE_ID_TREE, decode_row, is_system_tree,
 };
+
+/// Gives partitions of 4 KiB. Every commit looks up an absent write ID, and the index grows for ever,
+/// so with random IDs its filters outgrow the cache, and a miss must be cheap.
+const WRITE_ID_FILTER_ROWS: u32 = 2048;
 
 /// The rows of a branch at one version. Cheap to clone.
 #[derive(Clone)]
@@ -64,6 +68,14 @@ impl Snapshot {
     /// The store of the snapshot's runs.
     pub fn tables(&self) -> &TableStore {
         &self.tables
+    }
+
+    /// The handle through which the runs of `tree` are merged.
+    pub(crate) fn get_merge_tables(&self, tree: TreeId) -> TableStore {
+        match tree {
+            WRITE_ID_TREE => self.tables.limit_filter_rows(WRITE_ID_FILTER_ROWS),
+            _ => self.tables.clone(),
+        }
     }
 
     /// Looks up `key`. A cell without a value is a tombstone.

@@ -130,7 +130,8 @@ impl TableStore {
     ) {
         let state = Arc::downgrade(&self.0);
         cluster.set_handler::<S, _>(move |request| {
-            let cache = state.upgrade().and_then(|it| SharedCache::from_tables(&Self(it, None)));
+            let cache =
+                state.upgrade().and_then(|it| SharedCache::from_tables(&Self(it, <_>::default())));
             async move {
                 match cache {
                     Some(cache) => answer(cache, request).await,

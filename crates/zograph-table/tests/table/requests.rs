@@ -91,6 +91,43 @@ async fn filters_keep_absent_keys_off_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lookup_reads_the_runs_below_a_matching_filter_only_after_a_false_positive() {
+    let fixture = Fixture::new(TableOptions { block_rows: 4, ..TableOptions::default() });
+    let mut layers = Vec::new();
+    for step in [2, 1] {
+        layers
+            .push(Layer::Run(fixture.write_run(&create_entries((0..60_000).step_by(step))).await));
+    }
+    let tables = fixture.open_tables(LARGE_CACHE_BYTES);
+    tables.get(&layers, &create_key(1), 0).await.unwrap();
+    sleep(2 * READ_LATENCY).await;
+    fixture.take_read_count();
+    assert!(tables.get(&layers, &create_key(30_000), 0).await.unwrap().is_some());
+    assert_eq!(fixture.take_read_count(), 1);
+    // About 7 of these keys are false positives of the first run's filter.
+    let keys = Vec::from_iter((1..60_000).step_by(8).map(create_key));
+    let cells = join_all(keys.iter().map(|key| tables.get(&layers, key, 0))).await;
+    assert!(cells.into_iter().all(|cell| cell.unwrap().is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_writes_the_filter_partitions_of_its_handle() {
+    let fixture = Fixture::new(TableOptions::default());
+    let runs = [fixture.write_run(&create_entries((0..100_000).step_by(2))).await];
+    for (filter_rows, expected_read_count) in [(50_000, 0), (2048, 2)] {
+        let tables = fixture.open_tables(LARGE_CACHE_BYTES).limit_filter_rows(filter_rows);
+        let run = tables.merge_runs(&NAMER, &runs, KeyRange::all(), false, 1).await.unwrap();
+        let (layers, tables) = ([Layer::Run(run.unwrap())], fixture.open_tables(LARGE_CACHE_BYTES));
+        for number in [1, 90_001] {
+            fixture.take_read_count();
+            assert_eq!(tables.get(&layers, &create_key(number), 0).await.unwrap(), None);
+            sleep(2 * READ_LATENCY).await;
+        }
+        assert_eq!(fixture.take_read_count(), expected_read_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn flush_of_many_trees_is_one_put_and_each_run_is_one_read() {
     let fixture = Fixture::new(TableOptions::default());
     let tables = fixture.open_tables(LARGE_CACHE_BYTES);

@@ -38,3 +38,10 @@ with that write ID. Now a refusal empties the row: the client has seen the `conf
 
 A job of 0.2.0 has no such row. The first version ignored that as too rare, and a model tester lost an import by resending across an upgrade, as the
 manual advises. An earlier `job/` row with the same write ID is now a `conflict`, unless a refusal lies between them. That is why a refusal does not delete the row.
+
+## Three imports
+
+An import that skips a file counts as earlier than the commit that caused the skip. A model tester found a cycle: large import A starts, a small one commits,
+large import B starts, A commits, B commits. A preceded the small import, which preceded B, and B skipped A's files as if it preceded A. With `--prune`, no file was left.
+The record of an import that skipped files now has its start. An overlapping import that started later fails with `conflict`. The earliest commit that
+caused a skip would refuse less, but is not enough if that commit is itself such an import.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_graph::TableId;
+use zograph_table::KeyRange;
 
 use super::kept_files::ImportScope;
 use crate::CommitKind;
@@ -30,31 +31,48 @@ pub(super) struct ImportRecord {
     pub(super) file_keys: Option<Vec<Bytes>>,
     /// The columns that the `less_than` guards of the import name.
     pub(super) generation_columns: BTreeSet<String>,
+    /// If the import has skipped files, the version at which it started. It then counts as earlier
+    /// than some of the commits since that version.
+    pub(super) backdated_version: Option<u64>,
 }
 
 impl ImportRecord {
     pub(super) fn new(files: TableId, repository: String, prunes: bool) -> Self {
-        Self { files, repository, prunes, file_keys: None, generation_columns: BTreeSet::new() }
+        Self {
+            files,
+            repository,
+            prunes,
+            file_keys: None,
+            generation_columns: BTreeSet::new(),
+            backdated_version: None,
+        }
     }
 
-    /// Two repositories can have a path in common only if their names have the same root.
-    fn get_root_name(&self) -> &str {
-        self.repository.split('/').next().unwrap_or_default()
+    /// Two imports can have a path in common only if this key of one starts with that of the other.
+    fn encode_repository_key(&self) -> Bytes {
+        format!("import/{}/", self.repository).into()
     }
 
-    fn encode_root_key(&self) -> Bytes {
-        format!("import/{}", self.get_root_name()).into()
+    fn may_share_files(&self, other: &Self) -> bool {
+        let [key, other_key] = [self, other].map(Self::encode_repository_key);
+        self.files == other.files && (key.starts_with(&other_key) || other_key.starts_with(&key))
     }
 
     /// Makes `transaction` depend on the imports that can share files with this one, even if they
     /// change no row.
-    pub(super) async fn watch_imports(&self, transaction: &Transaction) -> Result<()> {
-        transaction.get(SETTING_TREE, &self.encode_root_key()).await.map(drop)
+    pub(super) fn watch_imports(&self, transaction: &Transaction) {
+        let key = self.encode_repository_key();
+        transaction.watch_range(SETTING_TREE, KeyRange::with_prefix(&key));
+        for length in (1..key.len()).filter(|length| key[length - 1] == b'/') {
+            let start = key.slice(..length);
+            let end = Some(KeyRange::all().after(&start).start);
+            transaction.watch_range(SETTING_TREE, KeyRange { start, end });
+        }
     }
 
     /// Stores the record with `details` in the log entry of `transaction`.
     pub(super) fn attach(&self, details: &CommitDetails, transaction: &mut Transaction) {
-        transaction.put(SETTING_TREE, self.encode_root_key(), Bytes::new());
+        transaction.put(SETTING_TREE, self.encode_repository_key(), Bytes::new());
         details.attach_with(&encode_row(self), transaction);
     }
 }
@@ -121,20 +139,25 @@ impl ConcurrentCommits {
     /// Imports must be added newest first.
     fn add_import(&mut self, version: u64, other: ImportRecord, scope: &ImportScope) -> Result<()> {
         let own = &scope.record;
-        if scope.is_small
-            || other.files != own.files
-            || other.get_root_name() != own.get_root_name()
-        {
+        if scope.is_small || !own.may_share_files(&other) {
             return Ok(());
         }
-        let Some(keys) = other.file_keys else {
+        let create_conflict = |reason: &str| {
             let message = format!(
-                "version {version} imported repository {:?} during this import, and the log does not \
-                 list its files; run the import again",
+                "version {version} imported repository {:?} during this import, and {reason}; run \
+                 the import again",
                 other.repository
             );
-            return Err(Error::new(ErrorCode::Conflict, message));
+            Error::new(ErrorCode::Conflict, message)
         };
+        let keys =
+            other.file_keys.ok_or_else(|| create_conflict("the log does not list its files"))?;
+        // By skipping its files, this import would also precede commits from before its own start.
+        if other.backdated_version.is_some_and(|version| version < scope.first_version)
+            && (own.prunes || other.prunes || keys.iter().any(|key| scope.contains_file(key)))
+        {
+            return Err(create_conflict("skipped files for commits that may precede this one"));
+        }
         for key in keys {
             // The other import may have created a file that this one would prune.
             let is_pruned = own.prunes && own.repository == other.repository;

@@ -182,8 +182,10 @@ impl LoadWrite {
         &self,
         job: &Job,
         context: &LoadContext,
-        plan: LoadPlan,
+        mut plan: LoadPlan,
     ) -> Result<LoadPlan> {
+        let version = job.read_first_version().await?;
+        plan.import.iter_mut().for_each(|scope| scope.first_version = version);
         let plan = &plan;
         let keep_files = |checked: Snapshot| async move {
             let mut plan = plan.clone();
@@ -197,7 +199,6 @@ impl LoadWrite {
             }
             Ok(plan)
         };
-        let version = job.read_first_version().await?;
         if version == job.base().version() {
             return keep_files(job.base().clone()).await;
         }

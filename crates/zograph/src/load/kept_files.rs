@@ -34,6 +34,8 @@ const COPIED_ROWS_PER_CORRECTION: u64 = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ImportScope {
     pub(super) record: ImportRecord,
+    /// The base of the import's first job.
+    pub(super) first_version: u64,
     /// The hashes of their keys. A collision only adds a file that the index does not have.
     key_hashes: BTreeSet<u64>,
     /// Those that another commit has imported or deleted since the import began.
@@ -59,6 +61,7 @@ impl ImportScope {
         record.file_keys = (byte_count <= MAX_RECORDED_KEY_BYTES).then_some(file_keys);
         Self {
             record,
+            first_version: 0,
             key_hashes,
             kept_keys: BTreeSet::new(),
             guarded_keys: BTreeSet::new(),

@@ -86,7 +86,7 @@ async fn publish_runs(
     transaction: &mut Transaction,
 ) -> Result<(LoadResult, Option<ImportRecord>, u64)> {
     if let Some(scope) = &plan.import {
-        scope.record.watch_imports(transaction).await?;
+        scope.record.watch_imports(transaction);
     }
     let stored_schema = Schema::read(transaction).await?;
     let schema = plan.record_removed_columns(&stored_schema);
@@ -118,6 +118,7 @@ async fn publish_runs(
     if let Some(scope) = plan.import {
         kept = scope.describe_kept_files(&schema)?;
         let record = import.insert(scope.record);
+        record.backdated_version = (!scope.kept_keys.is_empty()).then_some(scope.first_version);
         // The log never expires, and only a job that has started can need the list.
         match &mut record.file_keys {
             Some(keys) if transaction.has_other_write_jobs().await? => {

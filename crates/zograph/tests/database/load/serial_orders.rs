@@ -885,3 +885,26 @@ async fn a_large_import_follows_a_deletion_in_a_file_that_it_has_kept() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_fails_after_one_that_counts_as_earlier_than_its_start() {
+    for (prune, repository, expected) in [
+        (true, "org/a", Err(ErrorCode::Conflict)),
+        (false, "org/a", Err(ErrorCode::Conflict)),
+        (true, "org/b", Ok(0)),
+    ] {
+        let harness = create_harness(&list_code_setup()).await;
+        let start_import = |repository: &str, generation| {
+            let options = json!({"prune": prune, "repository": repository});
+            let request = create_generation(&["a.py"], generation, options, true);
+            start_load(&harness.database, LoadRequest { branch: BRANCH.into(), ..request })
+        };
+        let first = start_import("org/a", 2).await;
+        let options = json!({"prune": prune, "repository": "org/a"});
+        run_steps(&harness, &[create_import_step("a.py", 3, options)]).await;
+        let second = start_import(repository, 4).await;
+        assert!(first.await.unwrap().kept.kept_file_count > 0);
+        let actual = second.await.map(|it| it.kept.kept_file_count).map_err(|it| it.code);
+        assert_eq!(actual, expected, "{repository}, prune: {prune}");
+    }
+}

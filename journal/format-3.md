@@ -43,7 +43,7 @@ the messages that it writes, keep it in `LogState`, and pass it on in forks and 
 
 - `heads/X/NAME` would collide in a directory with the old head of a branch named `X`, so the new keys have prefixes of their own. Inboxes were already under the name's hash.
 - `main` stays sealed until the end. The alternative was to upgrade late heads when they are read, as the upgrade from format 1 did. With two keys for one name, an old
-  and a new server could then each create a head, unless every fork first put a seal. A sealed `main` costs later forks nothing.
+  and a new server could then each create a head, unless every fork first put a seal.
 - A vacant head keeps its sequence and epoch. With a new random epoch, an upgraded source would no longer continue its upgraded backup.
 - A seal is emptied once its head has moved. Otherwise a repeated upgrade would replace a lost head by one from before all later commits.
 - The upgrade from format 1 first wrote a vacant head in the old format, so that waiting old servers failed at once instead of after 22 s. That needs the old encoders, and is gone.
@@ -51,5 +51,12 @@ the messages that it writes, keep it in `LogState`, and pass it on in forks and 
 Beside two servers of 0.2.0 on the emulator's `s3` profile, with 8 writers on `main` and 4 chains of forks, one upgrade was killed and two more ran at once. They
 took 12.5 s together for 111 branches. All 988 acknowledged writes were there, none was acknowledged afterwards, and the next backup continued the one of 0.2.0.
 
-**Remaining gap.** A status call creates a head without a pin. An old process that is paused during the whole upgrade, between its read of `main` and that put, can still
-fence a write ID on an unused name. New servers then refuse the name as given up, until a repeated upgrade adopts the head. If a new server has used the name first, that fence is lost.
+## Faults of the first version
+
+A model tester found these with separate processes of both releases.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After old objects were copied over an upgraded store and used, the next upgrade lost a fork's commits | It took any head at the new key for the work of a concurrent upgrade, and emptied the seal | It compares the histories, keeps the later head, and stops with `main` sealed if they diverge |
+| An old status call, delayed across the upgrade, answered `not_committed` for a fork that a new server had committed | A status call creates a head without a pin, so the sealed `main` did not cover it. I had judged that too rare to pay for | In an upgraded database, a name's first head is preceded by a seal after all: one get and one put, beside a listing |
+| A repeated upgrade undid the giving up of a lost head | It wrote the marker again | It writes such markers only before the database is opened |

@@ -3,7 +3,8 @@
 use zograph_store::{Store, StoreError, boxed_future, decode_object};
 
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
-use crate::format::{DatabaseId, StoredHead};
+use crate::format::DatabaseId;
+use crate::format::legacy::HeadObject;
 use crate::identity::publication::{self, STATE_KEY, State, hash_content, read_optional_object};
 use crate::identity::read_marker;
 use crate::{BranchName, MAIN_BRANCH, Result, register_branch};
@@ -13,10 +14,10 @@ pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) ->
     let main = BranchName::new(MAIN_BRANCH)?;
     if read_marker(destination, &main).await?.is_none()
         && let Some(object) = read_optional_object(destination, main.head_key()).await?
-        && let Ok(stored) = StoredHead::decode(main.head_key(), object.bytes, object.etag)
-        && stored.head.database_id.is_copy_of(source_id)
+        && let Ok(head) = HeadObject::decode_head(main.head_key(), &object.bytes)
+        && head.database_id.is_copy_of(source_id)
     {
-        register_branch(destination, &main, stored.head.database_id).await?;
+        register_branch(destination, &main, head.database_id).await?;
     }
     Ok(())
 }

@@ -120,6 +120,8 @@ pub struct Head {
     pub next_intent_number: u64,
     /// The swap sequence, the attempt's tag and the reply, oldest first.
     pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
+    /// Whether an upgrade has converted the head, so that a process of an earlier release may still run.
+    pub(crate) had_earlier_format: bool,
 }
 
 /// A head as it was read from, or written to, the store.
@@ -158,6 +160,7 @@ impl Default for Head {
             intents: IntentIndex::default(),
             next_intent_number: 0,
             replies: VecDeque::new(),
+            had_earlier_format: false,
         }
     }
 }

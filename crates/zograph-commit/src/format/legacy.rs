@@ -66,6 +66,14 @@ impl HeadObject {
         legacy.head.check_consistency(key)?;
         Ok(Self::Legacy(legacy))
     }
+
+    /// Decodes the head at `key` in any of its forms.
+    pub(crate) fn decode_head(key: &str, bytes: &[u8]) -> Result<Head, StoreError> {
+        match Self::decode(key, bytes)? {
+            Self::Sealed(Seal { head }) => Head::decode(key, &head.unwrap_or_default()),
+            Self::Current(head) | Self::Legacy(LegacyHead { head, .. }) => Ok(head),
+        }
+    }
 }
 
 /// Whether `bytes` are an intact head of an earlier format, or a seal.
@@ -229,6 +237,7 @@ impl<Epochs: Into<VecDeque<Epoch>>, Staged> HeadFields<Epochs, Staged> {
             intents: self.intents,
             next_intent_number: self.next_intent_number,
             replies: self.replies,
+            had_earlier_format: true,
         }
     }
 }

@@ -1,19 +1,21 @@
 //! Checks each head against the database and the history that this process has seen.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};
-use zograph_store::{StoreError, boxed_future, read_format_version};
+use zograph_store::{StoreError, boxed_future, encode_tagged, read_format_version};
 
 use super::HeadTracker;
 use crate::context::{BranchScope, Context};
+use crate::format::legacy::Seal;
 use crate::format::{DatabaseId, Head, StoredHead};
-use crate::identity::publication::read_optional_object;
+use crate::identity::publication::{Replacement, read_optional_object};
 use crate::identity::{Continuity, create_missing_database_error, read_marker};
 use crate::name::HEADS;
 use crate::retired_names::format_lost_head_key;
-use crate::{BranchName, Error, MAIN_BRANCH, Result};
+use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// Reads the head of `name` without opening the branch in the node.
 pub(crate) fn read_head_once(
@@ -56,6 +58,23 @@ impl HeadTracker {
         }
     }
 
+    /// Keeps a delayed put of an earlier release from giving this name a second head. It must precede
+    /// the name's first head, and follow a read of the head of `main`.
+    #[boxed_future]
+    pub(crate) async fn seal_unused_old_key(&self) -> Result<()> {
+        if !self.scope.context.identity.had_earlier_format.load(Relaxed) {
+            return Ok(());
+        }
+        let key = BranchName::format_key(HEADS.flat_prefix, self.scope.name().as_str());
+        let seal = Replacement { key, old_hash: None, bytes: encode_tagged(&Seal { head: None }) };
+        if seal.apply(self.scope.store()).await? {
+            return Ok(());
+        }
+        let message =
+            format!("{} is a head of an earlier format; run `zograph upgrade` again", seal.key);
+        Err(Error::new(ErrorCode::Damaged, message))
+    }
+
     /// Checks a head that the store has held; see [`HeadGuard::record_head`] for `min_sequence`.
     pub(crate) fn verify_head(&self, stored: &StoredHead, min_sequence: u64) -> Result<()> {
         self.check_head_integrity()?;
@@ -70,6 +89,7 @@ impl HeadTracker {
             }
             return Err(error);
         }
+        context.identity.had_earlier_format.fetch_or(stored.head.had_earlier_format, Relaxed);
         let continuity = self.guard.record_head(stored, min_sequence);
         if continuity.map_err(|reason| self.record_damage(&reason))? == Continuity::Unknown {
             context.history.remove_branch(self.scope.name().owner());

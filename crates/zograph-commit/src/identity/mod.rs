@@ -36,6 +36,8 @@ pub(crate) struct Identity {
     guards: Mutex<BTreeMap<OwnerId, Arc<HeadGuard>>>,
     /// Set once the store has had another head of some branch than its committer.
     pub(crate) has_store_mismatch: AtomicBool,
+    /// Set once a head has shown that the database had format 1 or 2.
+    pub(crate) had_earlier_format: AtomicBool,
     pub(crate) copy_status: CopyStatus,
 }
 

@@ -74,7 +74,13 @@ impl Router {
                 .await?;
         }
         let name_use = match observed.is_none() && !self.heads.is_main() {
-            true => retired_names::find_name_use(self.scope.store(), self.scope.name()).await?,
+            true => {
+                let name_use = retired_names::find_name_use(self.scope.store(), self.scope.name());
+                match futures::join!(name_use, self.heads.seal_unused_old_key()) {
+                    (Ok(NameUse::Used), _) => NameUse::Used,
+                    (name_use, sealing) => sealing.and(name_use)?,
+                }
+            }
             false => NameUse::Unused,
         };
         if let NameUse::Used = name_use {

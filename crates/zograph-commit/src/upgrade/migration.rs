@@ -16,6 +16,7 @@ use crate::format::legacy::{HeadObject, LegacyHead, Seal};
 use crate::format::{DatabaseId, Epoch, Head, Role};
 use crate::heads::HeadTracker;
 use crate::identity::publication::{Replacement, hash_content, read_optional_object};
+use crate::identity::read_marker;
 use crate::log::LogReader;
 use crate::name::{HEADS, MARKERS};
 use crate::peer::PeerClient;
@@ -51,21 +52,55 @@ impl Migration {
     #[boxed_future]
     pub(super) async fn move_head(&self) -> Result<bool> {
         let (store, name) = (self.scope.store(), self.scope.name());
-        let outcome = self.seal_old_key().await;
-        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Damaged) {
-            // This release then reports the name as damaged instead of unused.
-            register_branch(store, name, self.database_id).await?;
-        }
-        let (seal, is_upgraded) = outcome?;
+        let (seal, is_upgraded) = self.seal_old_key().await?;
         if let Some(bytes) = seal.head.clone().filter(|_| !self.heads.is_main()) {
-            Replacement { key: name.head_key().to_owned(), old_hash: None, bytes }
-                .apply(store)
-                .await?;
+            self.install_head(bytes).await?;
             register_branch(store, name, self.database_id).await?;
             // Otherwise a later upgrade would replace a lost head by this outdated one.
             self.replace_seal(&seal, encode_tagged(&Seal { head: None })).await?;
         }
         Ok(is_upgraded)
+    }
+
+    /// Makes the new key hold the sealed head `bytes`, or a continuation of it. That key has another
+    /// head if objects of an earlier format were copied over an upgraded store.
+    async fn install_head(&self, bytes: Bytes) -> Result<()> {
+        let (store, key) = (self.scope.store(), self.scope.name().head_key());
+        let sealed = Head::decode(&self.old_key, &bytes)?;
+        let continues =
+            |new: &Head, old: &Head| new.descends_from(old.sequence, old.epoch) == Some(true);
+        let mut replacement = Replacement { key: key.to_owned(), old_hash: None, bytes };
+        while !replacement.apply(store).await? {
+            let object = store.get(key).await?;
+            let existing = Head::decode(key, &object.bytes)?;
+            // Another upgrade may have emptied the seal, many epochs ago.
+            if continues(&existing, &sealed) || self.seal_old_key().await?.0.head.is_none() {
+                break;
+            }
+            if !continues(&sealed, &existing) {
+                let message = format!(
+                    "{key} is left from an earlier upgrade, and {} does not continue its history. \
+                     Delete {key} to keep the history of the earlier format, and run \
+                     `zograph upgrade` again",
+                    self.old_key
+                );
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+            replacement.old_hash = Some(hash_content(&object.bytes));
+        }
+        Ok(())
+    }
+
+    /// Handles an old head that is damaged or lost, and returns whether this release reports the name
+    /// as damaged. Once the database `is_open`, the name may have been repaired or given up.
+    pub(super) async fn record_damage(&self, is_open: bool) -> Result<bool> {
+        let (store, name) = (self.scope.store(), self.scope.name());
+        if !is_open {
+            register_branch(store, name, self.database_id).await?;
+            return Ok(true);
+        }
+        let has_marker = read_marker(store, name).await?.is_some();
+        Ok(has_marker && read_optional_object(store, name.head_key()).await?.is_none())
     }
 
     /// Replaces the seal of `main` by its head, unless another upgrade has done so.
@@ -182,10 +217,7 @@ impl Migration {
             let Some(object) = read_optional_object(self.scope.store(), key).await? else {
                 return Ok(Vec::new());
             };
-            let head = match HeadObject::decode(key, &object.bytes)? {
-                HeadObject::Sealed(Seal { head }) => Head::decode(key, &head.unwrap_or_default())?,
-                HeadObject::Current(head) | HeadObject::Legacy(LegacyHead { head, .. }) => head,
-            };
+            let head = HeadObject::decode_head(key, &object.bytes)?;
             let log = LogReader::new(self.heads.clone(), PeerClient::new(self.heads.clone()));
             log.load_head_snapshot(&head).await?.list_all_pins().await
         };

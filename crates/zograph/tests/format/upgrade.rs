@@ -6,12 +6,16 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::timeout;
 use zograph::{Database, ErrorCode, NodeOptions};
-use zograph_store::{FORMAT_VERSION, SwapOutcome, encode_object, read_format_version};
+use zograph_commit::format::Head;
+use zograph_store::{
+    FORMAT_VERSION, SwapOutcome, decode_object, encode_object, read_format_version,
+};
 
 use crate::calls::{Call, RecordedCall};
 use crate::fixtures::{
     RELEASED_FORMAT_VERSIONS, assert_recorded_answers, read_fixture, read_objects,
 };
+use crate::fuzzer::append_checksum;
 use crate::process::{SharedStore, format_head_key};
 use crate::workload::Objects;
 
@@ -22,6 +26,16 @@ fn read_directory(path: &str) -> Objects {
     let (root, mut objects) = (Path::new(env!("CARGO_MANIFEST_DIR")), Objects::new());
     read_objects(&root.join("tests/fixtures").join(path), "", &mut objects);
     objects
+}
+
+/// The staged intents of a committer of format 2 that was killed, and all other objects.
+fn read_staged_fixture() -> (Objects, Objects) {
+    let objects = read_directory("format-2-operations/store");
+    let prefix = zograph_commit::BranchName::new("main").unwrap().format_intent_prefix();
+    let get_epoch = |key: &str| key.strip_prefix(&prefix).map(|name| name[2..22].to_owned());
+    let last_epoch = objects.keys().filter_map(|key| get_epoch(key)).max();
+
+    objects.into_iter().partition(|(key, _)| get_epoch(key) == last_epoch)
 }
 
 async fn assert_verified(database: &Database) {
@@ -108,17 +122,14 @@ async fn concurrent_upgrades_agree_on_the_database_id() {
 #[tokio::test(start_paused = true)]
 async fn a_staged_intent_is_published_or_can_never_be_stored() {
     let objects = read_directory("format-2-operations/store");
-    let prefix = zograph_commit::BranchName::new("main").unwrap().format_intent_prefix();
-    let get_epoch = |key: &str| key.strip_prefix(&prefix).map(|name| name[2..22].to_owned());
-    let last_epoch = objects.keys().filter_map(|key| get_epoch(key)).max();
-    let (staged, others): (Objects, Objects) =
-        objects.clone().into_iter().partition(|(key, _)| get_epoch(key) == last_epoch);
+    let (staged, others) = read_staged_fixture();
     for (write_index, is_stored) in (0..20).flat_map(|index| [(index, true), (index, false)]) {
         let store = SharedStore::create(2, if is_stored { &objects } else { &others }).await;
         let killed_upgrade = Database::upgrade_store(store.connect_until_write(write_index));
         let _ = timeout(KILL_DELAY, killed_upgrade).await;
         Database::upgrade_store(store.connect()).await.unwrap();
-        for (key, intent) in &staged {
+        Call::new("collect_garbage", json!({})).send(&store.start_process()).await.unwrap();
+        for (key, intent) in staged.iter().filter(|_| !is_stored) {
             let delayed_put = store.connect().swap(key, intent.clone(), None).await;
             assert!(matches!(delayed_put, SwapOutcome::Rejected));
         }
@@ -280,4 +291,109 @@ async fn a_head_that_was_lost_in_format_1_is_damage_until_it_is_given_up() {
     assert_eq!(list_error_codes().await, [Some(ErrorCode::Damaged); 4]);
     store.connect().delete(Vec::from_iter(report.damaged_branches)).await.unwrap();
     assert_eq!(list_error_codes().await, [Some(ErrorCode::NotFound), None, None, None]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_that_cannot_read_a_staged_intent_does_not_undo_it() {
+    let (staged, mut objects) = read_staged_fixture();
+    objects.extend(staged.keys().map(|key| (key.clone(), "truncated".into())));
+    let store = SharedStore::create(1, &objects).await;
+    let error = Database::upgrade_store(store.connect()).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Damaged);
+    for (key, intent) in staged {
+        store.connect().put_once(&key, intent).await.unwrap();
+    }
+    Database::upgrade_store(store.connect()).await.unwrap();
+    let main = store.start_process().node().get_branch("main").unwrap();
+    assert_eq!(main.resolve_write("staged", false).await, Ok(Some(6)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_finishes_the_intents_of_a_killed_committer() {
+    type LegacyIntent = ([u64; 3], u64, Vec<(u64, u64, bytes::Bytes)>);
+    let (staged, mut objects) = read_staged_fixture();
+    for (key, object) in staged {
+        let (id, _, batches): LegacyIntent = decode_object(&key, &object).unwrap();
+        let recent_time_ms = 1u64 << 47;
+        objects.insert(key, encode_object(&(id, recent_time_ms, batches)));
+    }
+    // The head ends with its list of three staged intents, two zeros and the checksum.
+    let (fields, staged_list) = objects["heads/main"].split_last_chunk::<20>().unwrap();
+    assert_eq!(staged_list[0], 3);
+    objects.insert("heads/main".to_owned(), append_checksum([fields, &[0; 3]].concat()));
+    for write_index in 0..12 {
+        let store = SharedStore::create(2, &objects).await;
+        let killed_upgrade = Database::upgrade_store(store.connect_until_write(write_index));
+        let _ = timeout(KILL_DELAY, killed_upgrade).await;
+        Database::upgrade_store(store.connect()).await.unwrap();
+        let main = store.start_process().node().get_branch("main").unwrap();
+        assert_eq!(main.resolve_write("staged", false).await, Ok(Some(6)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_is_left_from_an_earlier_upgrade_does_not_replace_a_later_one() {
+    let (objects, key) = (read_directory("format-2-branches/store"), format_head_key("loading"));
+    let store = SharedStore::create(1, &objects).await;
+    let database_id = Database::upgrade_store(store.connect()).await.unwrap().database_id;
+    let read_head = |store: &SharedStore| Head::decode(&key, &store.copy_objects()[&key]).unwrap();
+    let expected_state = read_head(&store).state;
+    // The backup has the branch before its last records.
+    let backup = SharedStore::create(2, &read_directory("format-2-branches/backup")).await;
+    Database::upgrade_store(backup.connect()).await.unwrap();
+    for has_diverged in [false, true] {
+        let mut leftover = read_head(&backup).to_copy(database_id);
+        leftover.epoch.nonce ^= u64::from(has_diverged);
+        store.replace_objects(&objects).await;
+        store.connect().put_once(&key, leftover.encode()).await.unwrap();
+        if has_diverged {
+            let error = Database::upgrade_store(store.connect()).await.unwrap_err();
+            assert!(error.code == ErrorCode::Conflict && error.message.contains(&key), "{error}");
+            store.start_process().create_main().await.unwrap_err();
+            store.connect().delete(vec![key.clone()]).await.unwrap();
+        }
+        Database::upgrade_store(store.connect()).await.unwrap();
+        assert_eq!(read_head(&store).state, expected_state);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_release_cannot_create_a_second_head_for_a_new_name() {
+    let (objects, _) = read_fixture(2);
+    let store = SharedStore::create(1, &objects).await;
+    Database::upgrade_store(store.connect()).await.unwrap();
+    let put_old_head =
+        async |key| store.connect().swap(key, objects["heads/deleted"].clone(), None).await;
+    let fork = async |name| {
+        Call::new("create_branch", json!({"branch": name})).send(&store.start_process()).await
+    };
+    fork("first").await.unwrap();
+    assert!(matches!(put_old_head("heads/first").await, SwapOutcome::Rejected));
+    assert!(matches!(put_old_head("heads/second").await, SwapOutcome::Applied(_)));
+    assert!(fork("second").await.unwrap_err().message.contains("`zograph upgrade`"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_upgrade_leaves_a_name_that_was_given_up() {
+    let store = SharedStore::create(1, &read_fixture(2).0).await;
+    store.connect().delete(vec!["heads/deleted".to_owned()]).await.unwrap();
+    let count_damaged =
+        async || Database::upgrade_store(store.connect()).await.unwrap().damaged_branches.len();
+    assert_eq!([count_damaged().await, count_damaged().await], [1, 1]);
+    let marker_key = zograph_commit::BranchName::new("deleted").unwrap().format_marker_key();
+    store.connect().delete(vec![marker_key]).await.unwrap();
+    assert_eq!(count_damaged().await, 0);
+    assert_verified(&store.start_process()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rescan_repairs_a_backup_of_format_2_without_its_marker() {
+    let mut objects = read_directory("format-2-branches/backup");
+    objects.remove("branch-names/main").unwrap();
+    let source = SharedStore::create(1, &read_directory("format-2-branches/store")).await;
+    Database::upgrade_store(source.connect()).await.unwrap();
+    let copy = SharedStore::create(2, &objects).await;
+    let options = zograph_commit::BackupOptions { rescan: true, ..Default::default() };
+    source.start_process().back_up(copy.connect(), options).await.unwrap();
+    assert_verified(&copy.start_process()).await;
 }

@@ -38,6 +38,8 @@ pub struct HeadMessage {
     replies: Vec<u64>,
     #[prost(fixed64, repeated, tag = "13")]
     reply_tags: Vec<u64>,
+    #[prost(bool, tag = "14")]
+    had_earlier_format: bool,
 }
 
 #[derive(Oneof)]
@@ -128,6 +130,7 @@ impl Tagged for Head {
             intents: self.intents.to_message(),
             next_intent_number: self.next_intent_number,
             replies: replies.collect(),
+            had_earlier_format: self.had_earlier_format,
             reply_tags: self.list_replies().map(|(tag, _)| tag).collect(),
         }
     }
@@ -149,6 +152,7 @@ impl Tagged for Head {
             epoch: Epoch::from_message(message.epoch)?,
             earlier_epochs: Epoch::from_messages(message.earlier_epochs)?.into(),
             role,
+            had_earlier_format: message.had_earlier_format,
             state: LogState::from_message(message.state)?,
             tree_versions: tree_versions.map(|&[tree, version]| (TreeId(tree), version)).collect(),
             intents: IntentIndex::from_message(message.intents)?,

@@ -24,7 +24,7 @@
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
-//! | `branch`, `peer_handler`, `node`, `members`, `listing` | The public handles |
+//! | `branch`, `peer_handler`, `node`, `members`, `name_catalog`, `listing` | The public handles |
 //! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
@@ -50,6 +50,7 @@ mod listing;
 mod log;
 mod members;
 mod name;
+mod name_catalog;
 mod node;
 mod observable;
 mod operations;

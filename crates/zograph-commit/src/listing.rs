@@ -1,4 +1,4 @@
-//! Lists the branches of a database from the heads in its store, and opens many of them.
+//! Lists the branches of a database, and opens many of them.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +10,7 @@ use zograph_store::boxed_future;
 use crate::heads::read_head_once;
 use crate::identity::publication::Completion;
 use crate::name::{HEADS, LIST_PAGE_SIZE, MARKERS};
+use crate::name_catalog::NameSelection;
 use crate::{BranchName, Error, ErrorCode, Node, Result};
 
 /// The branches that an operation on a whole database works on at once. Most of its time is the
@@ -58,7 +59,7 @@ pub struct BranchPage {
 
 impl Node {
     /// Lists up to `limit` names that have had a head, in key order. They include deleted branches,
-    /// and those whose head is lost.
+    /// and those whose head is lost. It lists the store, so its cost grows with the deleted branches.
     #[boxed_future]
     pub async fn list_branch_names(
         &self,
@@ -132,8 +133,8 @@ impl Node {
         Ok(self.list_branch_page(after, limit, |_| true, None).await?.branches)
     }
 
-    /// Lists up to `limit` existing branches after `after` whose names `is_selected` accepts. Each
-    /// deleted branch costs a read too, so the page ends early once `deadline` has passed.
+    /// Lists up to `limit` existing branches after `after` whose names `is_selected` accepts. The
+    /// page ends early once `deadline` has passed.
     pub async fn list_branch_page(
         &self,
         after: Option<&str>,
@@ -142,35 +143,37 @@ impl Node {
         deadline: Option<Instant>,
     ) -> Result<BranchPage> {
         self.check_heads_of_format_1().await?;
-        let mut names = self.list_branch_names(after, usize::MAX).await?;
-        names.retain(|name| is_selected(name.as_str()));
-        let (mut page, mut remainder) = (BranchPage::default(), &names[..]);
-        let mut name_count = limit.saturating_add(1).clamp(MIN_READ_AHEAD_COUNT, LIST_PAGE_SIZE);
-        while !remainder.is_empty() {
-            let chunk = remainder.split_off(..name_count.min(remainder.len())).unwrap_or_default();
-            let described = try_join_all(chunk.iter().map(|name| self.describe_branch(name)));
-            page.branches.extend(described.await?.into_iter().flatten());
-            if page.branches.len() > limit {
-                page.branches.truncate(limit);
-                page.last_name = page.branches.last().map(|branch| branch.name.clone());
+        let (mut after, mut page) = (after.map(str::to_owned), BranchPage::default());
+        let mut name_count = limit.saturating_add(1).max(MIN_READ_AHEAD_COUNT);
+        loop {
+            let selection = NameSelection::Active { after: after.as_deref(), limit: name_count };
+            let mut entries = self.select_names(selection).await?;
+            after = entries.get(name_count - 1).map(|entry| entry.name.clone());
+            entries.retain(|entry| is_selected(&entry.name));
+            let mut chunks = entries.chunks(LIST_PAGE_SIZE);
+            while let Some(chunk) = chunks.next() {
+                let described = try_join_all(chunk.iter().map(|it| self.describe_branch(&it.name)));
+                page.branches.extend(described.await?.into_iter().flatten());
+                if page.branches.len() > limit {
+                    page.branches.truncate(limit);
+                    page.last_name = page.branches.last().map(|branch| branch.name.clone());
+                    return Ok(page);
+                }
+                let has_more_names = after.is_some() || chunks.len() > 0;
+                if has_more_names && deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+                    page.last_name = chunk.last().map(|entry| entry.name.clone());
+                    return Ok(page);
+                }
+            }
+            if after.is_none() {
                 return Ok(page);
             }
-            if !remainder.is_empty() && deadline.is_some_and(|deadline| deadline <= Instant::now())
-            {
-                page.last_name = chunk.last().map(BranchName::to_string);
-                return Ok(page);
-            }
-            name_count = (name_count * 2).min(LIST_PAGE_SIZE);
+            name_count = name_count.saturating_mul(2);
         }
-        if page.branches.is_empty() {
-            // An emptied store lists no name at all.
-            self.check_database().await?;
-        }
-        Ok(page)
     }
 
-    async fn describe_branch(&self, name: &BranchName) -> Result<Option<BranchInfo>> {
-        let stored = read_head_once(&self.context, name.clone()).await?;
+    async fn describe_branch(&self, name: &str) -> Result<Option<BranchInfo>> {
+        let stored = read_head_once(&self.context, BranchName::new(name)?).await?;
         let Some(stored) = stored else { return Ok(None) };
         let state = &stored.head.state;
         let info =

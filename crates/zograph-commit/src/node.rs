@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join, join_all};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -18,13 +19,14 @@ use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuo
 use crate::heads::read_database_id;
 use crate::identity::{Identity, create_missing_database_error};
 use crate::log::retry_after_missing_file;
+use crate::operations::{NameOperation, Request};
 use crate::replica::ReplicaCheckpoints;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
 use crate::upgrade::{upgrade_database, upgrade_on_read};
 use crate::{
-    Branch, BranchName, DatabaseId, Evaluator, KeyGenerator, NodeOptions, NodeStatistics, Result,
-    ThreadPools, UpgradeReport, peer_handler,
+    Branch, BranchName, DatabaseId, Error, ErrorCode, Evaluator, KeyGenerator, MAIN_BRANCH,
+    NodeOptions, NodeStatistics, Result, ThreadPools, UpgradeReport, peer_handler,
 };
 
 /// The memory that the states of unused branches may hold, besides the most recent one.
@@ -86,7 +88,17 @@ impl Node {
                 .iter()
                 .for_each(|it| it.lock().evict_idle_branches(MAX_IDLE_BRANCH_BYTES))
         };
+        let weak_branches = Arc::downgrade(&branches);
+        let update_catalog = move |context: &Arc<Context>, entry| {
+            // A committer can outlive the last handle of its node.
+            let main =
+                weak_branches.upgrade().map(|it| it.lock().open_branch(context, MAIN_BRANCH));
+            let create_error = || Error::new(ErrorCode::Unavailable, "the database is closed");
+            let request = Request::Names(NameOperation::Update(vec![entry]));
+            async move { main.ok_or_else(create_error)??.submit(request).await.map(drop) }.boxed()
+        };
         let context = Context {
+            update_catalog: Box::new(update_catalog),
             pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
             read_quota: ReadQuota::new(tables.memory()),
             swap_hedge_delay: AdaptiveDelay::new(options.publishing),
@@ -147,19 +159,7 @@ impl Node {
 
     /// Returns the handle of a branch name, whether or not the branch exists.
     pub fn get_branch(&self, name: &str) -> Result<Branch> {
-        let now = Instant::now();
-        let mut branches = self.branches.lock();
-        if now >= branches.next_eviction {
-            branches.next_eviction = now + EVICTION_INTERVAL;
-            branches.evict_idle_branches(MAX_IDLE_BRANCH_BYTES);
-        }
-        if let Some((branch, last_use)) = branches.by_name.get_mut(name) {
-            *last_use = now;
-            return Ok(branch.clone());
-        }
-        let branch = Branch::new(self.context.clone(), BranchName::new(name)?);
-        branches.by_name.insert(name.to_owned(), (branch.clone(), now));
-        Ok(branch)
+        self.branches.lock().open_branch(&self.context, name)
     }
 
     /// Whether a write has been refused for overload within a second, so that
@@ -274,6 +274,21 @@ impl Node {
 }
 
 impl OpenBranches {
+    fn open_branch(&mut self, context: &Arc<Context>, name: &str) -> Result<Branch> {
+        let now = Instant::now();
+        if now >= self.next_eviction {
+            self.next_eviction = now + EVICTION_INTERVAL;
+            self.evict_idle_branches(MAX_IDLE_BRANCH_BYTES);
+        }
+        if let Some((branch, last_use)) = self.by_name.get_mut(name) {
+            *last_use = now;
+            return Ok(branch.clone());
+        }
+        let branch = Branch::new(context.clone(), BranchName::new(name)?);
+        self.by_name.insert(name.to_owned(), (branch.clone(), now));
+        Ok(branch)
+    }
+
     /// Drops the least recently used branches that nothing refers to, beyond `max_bytes` or the budget.
     fn evict_idle_branches(&mut self, max_bytes: u64) {
         let followed = self.by_name.values().filter(|it| it.0.0.followers.is_following());

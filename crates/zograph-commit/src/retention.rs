@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 
 use crate::format::{Bounds, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
+use crate::name_catalog::NameSelection;
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
 use crate::{Branch, ChangeId, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
@@ -124,11 +125,13 @@ impl Node {
         if branch.name().as_str() != MAIN_BRANCH {
             return Ok(());
         }
-        stream::iter(self.list_branch_names(None, usize::MAX).await?)
-            .map(|name| async move { self.get_branch(name.as_str())?.cancel_expiry().await })
-            .buffer_unordered(MAX_CONCURRENT_HEADS)
-            .try_collect()
-            .await
+        stream::iter(
+            self.select_names(NameSelection::Active { after: None, limit: usize::MAX }).await?,
+        )
+        .map(|entry| async move { self.get_branch(&entry.name)?.cancel_expiry().await })
+        .buffer_unordered(MAX_CONCURRENT_HEADS)
+        .try_collect()
+        .await
     }
 
     /// Raises the bounds of `branch` as far towards `bounds` as open jobs allow, and returns them.

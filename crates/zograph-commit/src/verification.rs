@@ -101,7 +101,7 @@ impl Branch {
 impl Verifier<'_> {
     async fn verify_roots(&self) -> Result<()> {
         let ranges = self.roots.scan_ranges().map_ok(|range| self.verify_range(range));
-        let result = ranges.try_buffered(MAX_CONCURRENT_RANGES).try_collect::<()>().await;
+        let result = ranges.try_buffer_unordered(MAX_CONCURRENT_RANGES).try_collect::<()>().await;
         self.record_damage(result)?;
         let commit_count = self.verify_log().await;
         let commit_count = self.record_damage(commit_count)?.unwrap_or(0);
@@ -114,9 +114,12 @@ impl Verifier<'_> {
     }
 
     async fn verify_range(&self, range: RetainedRange) -> Result<()> {
-        let result = self.verify_intents(&range).await;
-        self.record_damage(result)?;
-        let runs = self.roots.list_runs(&range, u64::MAX).await;
+        let (intents, runs) = futures::join!(self.verify_intents(&range), self.verify_runs(&range));
+        self.record_damage(intents).and(runs)
+    }
+
+    async fn verify_runs(&self, range: &RetainedRange) -> Result<()> {
+        let runs = self.roots.list_runs(range, u64::MAX).await;
         stream::iter(self.record_damage(runs)?.unwrap_or_default())
             .map(|run| async move {
                 self.record_damage(self.runs.verify_run(&run).await.map_err(Error::from)).map(drop)

@@ -3,6 +3,9 @@
 //! A branch depends on another only through a fork or a merge, which pins its source first. That
 //! gives two dependencies: the commit needs the pin, and a later deletion of the source needs the
 //! commit, which may by then hold the only copy of the source's changes.
+//!
+//! Each head also depends on its entry in the catalog of names, which is in `main`. No entry is deactivated
+//! while a backup reads heads, so any head of `main` that is read later has that entry.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +17,8 @@ use zograph_store::boxed_future;
 use super::{MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS};
 use crate::collection::Roots;
 use crate::format::{StoredHead, WriteRecord};
-use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
+use crate::name_catalog::NameSelection;
+use crate::{Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
 
 /// A round fails only if a whole fork or merge fits between the reads of two heads.
 const MAX_ROUNDS: usize = 64;
@@ -32,24 +36,31 @@ struct Round<'a> {
     later: &'a Cut,
 }
 
-/// No collector may release the pin of a committed write meanwhile.
+/// No collector may release the pin of a committed write meanwhile. The result lacks the names that
+/// have been inactive since `copied_position` of `main`.
 #[boxed_future]
-pub(super) async fn read_cut(node: &Node) -> Result<Cut> {
-    let earlier = read_heads(node, &BTreeSet::new()).await?;
-    let mut cut = read_heads(node, &BTreeSet::new()).await?;
+pub(super) async fn read_cut(node: &Node, copied_position: u64) -> Result<Cut> {
+    let earlier = read_heads(node, copied_position, &BTreeSet::new()).await?;
+    let mut cut = read_heads(node, copied_position, &BTreeSet::new()).await?;
     if cut.keys().all(|name| get_version(&cut, name) == get_version(&earlier, name)) {
         return Ok(cut);
     }
     let mut advanced_names = BTreeSet::new();
     for _ in 0..MAX_ROUNDS {
-        let later = read_heads(node, &advanced_names).await?;
+        let later = read_heads(node, copied_position, &advanced_names).await?;
         let mut is_valid = true;
         // Only the heads that lack something advance: any other would add dependencies of its own.
         loop {
             let round = Round { node, earlier: &earlier, cut: &cut, later: &later };
-            let names = round.list_outdated_names().await?;
+            let mut names = round.list_outdated_names().await?;
             if names.is_empty() {
                 break;
+            }
+            if names
+                .iter()
+                .any(|name| cut.get(name).is_none_or(|it| !it.head.state.control.is_live))
+            {
+                names.push(MAIN_BRANCH.to_owned());
             }
             cut.extend(names.iter().map(|name| (name.clone(), later[name].clone())));
             advanced_names.extend(names);
@@ -71,15 +82,24 @@ fn get_version(cut: &Cut, name: &str) -> u64 {
     cut.get(name).map_or(0, |stored| stored.head.state.version)
 }
 
-/// Reads the heads of `busy_names` last, and so close together.
-async fn read_heads(node: &Node, busy_names: &BTreeSet<String>) -> Result<Cut> {
-    let mut names = node.list_branch_names(None, usize::MAX).await?;
-    names.sort_by_key(|name| busy_names.contains(name.as_str()));
-    let read_head = |name: BranchName| async move {
-        let stored = node.get_branch(name.as_str())?.read_existing_head().await?;
-        Ok((name.to_string(), stored))
+/// Reads the heads of `busy_names` late, and so close together. That of `main` is read last.
+async fn read_heads(
+    node: &Node,
+    copied_position: u64,
+    busy_names: &BTreeSet<String>,
+) -> Result<Cut> {
+    let entries = node.select_names(NameSelection::ChangedAfter(copied_position)).await?;
+    let mut names =
+        Vec::from_iter(entries.into_iter().map(|it| it.name).filter(|it| it != MAIN_BRANCH));
+    names.sort_by_key(|name| busy_names.contains(name));
+    // A name that was given up has no head.
+    let read_head = |name: String| async move {
+        Ok::<_, Error>(node.get_branch(&name)?.read_head().await?.map(|stored| (name, stored)))
     };
-    stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS).try_collect().await
+    let heads = stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS);
+    let mut cut = Cut::from_iter(heads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    cut.insert(MAIN_BRANCH.to_owned(), node.get_branch(MAIN_BRANCH)?.read_existing_head().await?);
+    Ok(cut)
 }
 
 impl Round<'_> {

@@ -1,20 +1,22 @@
 //! What the destination holds before a backup, and whether the source may replace it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_store::{StoreError, boxed_future};
+use zograph_store::{StoreError, boxed_future, encode_object};
 
+use super::LAST_BACKUP_KEY;
 use super::cut::Cut;
 use super::{
     Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal, create_replaced_error,
 };
 use crate::collection::Roots;
-use crate::format::{CheckpointRef, StoredHead};
-use crate::identity::publication::{hash_content, read_optional_object};
+use crate::format::{CheckpointRef, NameEntry, StoredHead};
+use crate::identity::publication::{State, hash_content, read_optional_object};
 use crate::identity::read_marker;
 use crate::name::{HEADS, MARKERS};
+use crate::name_catalog::NameSelection;
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// The head of a name that the destination has had.
@@ -31,30 +33,85 @@ pub(super) type PreviousHeads = BTreeMap<String, PreviousHead>;
 pub(super) type CopiedCheckpoints = BTreeMap<String, CheckpointRef>;
 
 impl Backup {
-    /// Before the first backup, only `main` has a marker, which reserves the database's ID.
+    /// The position of `main` in the last backup, which has every name that has been inactive since. It
+    /// is 0 if this backup must look at all names.
+    #[boxed_future]
+    pub(super) async fn read_copied_position(&self, state: Option<State>) -> Result<u64> {
+        let last_backup = read_optional_object(&self.destination, LAST_BACKUP_KEY).await?;
+        let is_clean =
+            state.zip(last_backup).is_some_and(|(state, it)| it.bytes == encode_object(&state));
+        if !is_clean || self.options.rescan {
+            return Ok(0);
+        }
+        let previous = self.read_previous_head(&BranchName::new(MAIN_BRANCH)?).await?;
+        Ok(previous.stored.map_or(0, |stored| stored.head.state.position))
+    }
+
+    /// Reads the heads of all names. Before the first backup, only `main` has a marker, which reserves
+    /// the database's ID.
     #[boxed_future]
     pub(super) async fn read_previous_heads(&self, has_backup: bool) -> Result<PreviousHeads> {
-        let read_head = |name: BranchName| async move {
-            let object = read_optional_object(&self.destination, name.head_key()).await?;
-            let content_hash = object.as_ref().map(|object| hash_content(&object.bytes));
-            let stored = object.map(|it| StoredHead::decode(name.head_key(), it.bytes, it.etag));
-            let stored = match stored.transpose() {
-                Err(StoreError::Damaged { .. }) => None,
-                stored => stored?.map(Arc::new),
-            };
-            Ok::<_, Error>((name.to_string(), PreviousHead { content_hash, stored }))
-        };
         let store = &self.destination;
         let (mut names, markers) =
             futures::try_join!(HEADS.list_names(store), MARKERS.list_names(store))?;
         names.extend(markers.into_iter().filter(|_| has_backup));
-        names.sort_unstable_by(|left, right| left.as_str().cmp(right.as_str()));
-        names.dedup();
-        stream::iter(names)
-            .map(read_head)
-            .buffer_unordered(MAX_CONCURRENT_HEADS)
-            .try_collect()
-            .await
+        self.read_named_heads(names.iter().map(ToString::to_string).collect()).await
+    }
+
+    /// Like [`read_previous_heads`](Self::read_previous_heads), without the names that have been inactive
+    /// since `copied_position`. Also returns whether the source may have given up a name since then.
+    #[boxed_future]
+    pub(super) async fn read_changed_heads(
+        &self,
+        has_backup: bool,
+        copied_position: u64,
+        cut: &Cut,
+    ) -> Result<(PreviousHeads, bool)> {
+        let entries = match copied_position {
+            0 => None,
+            position => self.source.read_catalog(NameSelection::ChangedAfter(position)).await?,
+        };
+        let Some(entries) = entries else {
+            return Ok((self.read_previous_heads(has_backup).await?, true));
+        };
+        let find_missing_head = |entry: NameEntry| async move {
+            let is_missing = !cut.contains_key(&entry.name)
+                && self.source.get_branch(&entry.name)?.read_head().await?.is_none();
+            Ok::<_, Error>(is_missing.then_some(entry.name))
+        };
+        let names =
+            stream::iter(entries).map(find_missing_head).buffer_unordered(MAX_CONCURRENT_HEADS);
+        let mut names =
+            BTreeSet::from_iter(names.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        let has_retired_names = !names.is_empty();
+        names.extend(cut.keys().cloned());
+        Ok((self.read_named_heads(names).await?, has_retired_names))
+    }
+
+    /// Omits those of `names` that have neither a head nor a marker.
+    async fn read_named_heads(&self, names: BTreeSet<String>) -> Result<PreviousHeads> {
+        let read_head = |text: String| async move {
+            let name = BranchName::new(&text)?;
+            let previous = self.read_previous_head(&name).await?;
+            let is_used = previous.content_hash.is_some()
+                || read_optional_object(&self.destination, &name.format_marker_key())
+                    .await?
+                    .is_some();
+            Ok::<_, Error>(is_used.then_some((text, previous)))
+        };
+        let heads = stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS);
+        Ok(heads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    async fn read_previous_head(&self, name: &BranchName) -> Result<PreviousHead> {
+        let object = read_optional_object(&self.destination, name.head_key()).await?;
+        let content_hash = object.as_ref().map(|object| hash_content(&object.bytes));
+        let stored = object.map(|it| StoredHead::decode(name.head_key(), it.bytes, it.etag));
+        let stored = match stored.transpose() {
+            Err(StoreError::Damaged { .. }) => None,
+            stored => stored?.map(Arc::new),
+        };
+        Ok(PreviousHead { content_hash, stored })
     }
 
     /// Fails if another database has the head of `main`. A process that found the destination empty

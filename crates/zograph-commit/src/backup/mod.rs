@@ -35,7 +35,7 @@ use crate::identity::publication::{
     self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
 };
 use crate::key_generator::copy_key_counter;
-use crate::operations::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
+use crate::operations::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 use crate::retired_names::declare_unpublished_name;
 use crate::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
@@ -44,8 +44,6 @@ use crate::{
 use attempt_marker::{AttemptMarker, check_published_state, delete_attempt_markers};
 use copier::Copier;
 use cut::Cut;
-
-const COPY_PHASE: &str = "copy branches";
 
 /// A killed backup defers collections for this long.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,7 +74,7 @@ pub struct BackupOptions {
 /// What a backup has done.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct BackupReport {
-    /// The branch names in the copy, including deleted branches.
+    /// The branches that exist, and the deleted ones that the last backup did not have as they are now.
     pub branch_count: u64,
     /// The latest version of `main` in the copy.
     pub main_version: u64,
@@ -193,9 +191,7 @@ impl Node {
     }
 
     pub(crate) async fn is_backup_reading_heads(&self) -> Result<bool> {
-        let has_heads =
-            |job: &OpenJob| [COPY_PHASE, PUBLICATION_PHASE].contains(&&*job.progress.phase);
-        Ok(!self.list_running_backups().await?.0.iter().all(has_heads))
+        Ok(self.list_running_backups().await?.0.iter().any(OpenJob::is_backup_reading_heads))
     }
 
     /// If the database is a backup that nothing has written to, postpones the check of the store's put
@@ -249,15 +245,18 @@ impl Backup {
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
         }
+        let copied_position = self.read_copied_position(state).await?;
         if let Some(source_state) = self.read_source_backup_state().await? {
-            return self.copy_from_backup(state, source_state).await;
+            return self.copy_from_backup(state, copied_position, source_state).await;
         }
         let job = self.open_attempt_job().await?;
         let work = async {
-            let mut result = self.read_protected_cut(&job).await;
+            let mut result = self.read_protected_cut(&job, copied_position).await;
             let mut messages = BTreeSet::new();
             loop {
-                match async { self.copy_cut(state, result?, Some(&job)).await }.await {
+                match async { self.copy_cut(state, copied_position, result?, Some(&job)).await }
+                    .await
+                {
                     // No later head reaches an object that was collected, so only damage repeats.
                     Err(error)
                         if error.code == ErrorCode::Damaged
@@ -267,8 +266,9 @@ impl Backup {
                 }
                 // `job` has told the collectors that it no longer reads heads.
                 let reader = self.open_job(None).await?;
-                result =
-                    reader.run_to_end(self.read_protected_cut(&reader), |_| Bytes::new()).await;
+                result = reader
+                    .run_to_end(self.read_protected_cut(&reader, copied_position), |_| Bytes::new())
+                    .await;
             }
         };
         let encode_report = |published: &Published| {
@@ -299,9 +299,9 @@ impl Backup {
     }
 
     /// `job` must not have left its first phase.
-    async fn read_protected_cut(&self, job: &Job) -> Result<Cut> {
+    async fn read_protected_cut(&self, job: &Job, copied_position: u64) -> Result<Cut> {
         job.set_progress("read heads", 0, None);
-        let cut = cut::read_cut(&self.source).await?;
+        let cut = cut::read_cut(&self.source, copied_position).await?;
         // Otherwise a collector may have released a pin between the reads of two heads.
         match job.branch().get_job(job.id()).await?.state {
             JobState::Failed(cause) => Err(cause),
@@ -322,6 +322,7 @@ impl Backup {
     async fn copy_from_backup(
         &self,
         state: Option<State>,
+        copied_position: u64,
         source_state: State,
     ) -> Result<Published> {
         let check_source = async || match self.read_source_backup_state().await? {
@@ -330,9 +331,9 @@ impl Backup {
                 Err(Error::new(ErrorCode::Unavailable, "the source has changed during the backup"))
             }
         };
-        let cut = cut::read_cut(&self.source).await?;
+        let cut = cut::read_cut(&self.source, copied_position).await?;
         check_source().await?;
-        match self.copy_cut(state, cut, None).await {
+        match self.copy_cut(state, copied_position, cut, None).await {
             Err(error) if error.code == ErrorCode::Damaged => check_source().await.and(Err(error)),
             result => result,
         }
@@ -342,11 +343,12 @@ impl Backup {
     async fn copy_cut(
         &self,
         state: Option<State>,
+        copied_position: u64,
         cut: Cut,
         job: Option<&Job>,
     ) -> Result<Published> {
-        let (previous, last_backup, previous_tokens_hash, (tokens, _)) = futures::try_join!(
-            self.read_previous_heads(state.is_some()),
+        let ((previous, has_retired_names), last_backup, previous_tokens_hash, (tokens, _)) = futures::try_join!(
+            self.read_changed_heads(state.is_some(), copied_position, &cut),
             read_optional_object(&self.destination, LAST_BACKUP_KEY),
             self.read_tokens_hash(),
             self.source.read_tokens_object(),
@@ -411,7 +413,9 @@ impl Backup {
             copies.try_next().await?;
         }
         drop(copies);
-        self.copier.copy_retired_names().await?;
+        if has_retired_names {
+            self.copier.copy_retired_names().await?;
+        }
         copy_key_counter(self.source.store(), &self.destination).await?;
 
         if self.read_tokens_hash().await? != previous_tokens_hash {

@@ -42,7 +42,7 @@ impl Backup {
                  of its own"
             )));
         }
-        self.check_continuity(&previous, &cut::read_cut(&self.source).await?).await?;
+        self.check_continuity(&previous, &cut::read_cut(&self.source, 0).await?).await?;
         let (tokens_hash, last_backup, (source_tokens, _)) = futures::try_join!(
             self.read_tokens_hash(),
             read_optional_object(&self.destination, LAST_BACKUP_KEY),

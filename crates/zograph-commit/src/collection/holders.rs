@@ -33,7 +33,9 @@ impl Collector {
     pub(super) fn gather_held_pins(&self, source: &Branch, pins: Vec<Pin>) {
         let mut state = self.state.lock();
         for pin in pins {
-            if let PinHolder::Branch { name, write_id } = pin.holder.clone() {
+            if let PinHolder::Branch { name, write_id } = pin.holder.clone()
+                && !state.postponed_names.contains(&name)
+            {
                 let held = HeldPin { source: source.name().to_string(), pin, write_id };
                 state.held_pins.entry(name).or_default().push(held);
             }

@@ -57,15 +57,20 @@ impl Collector {
     /// times, so the inventory could then have a holder from before its bounds rose, but lack a pin
     /// that another collector has released because they did.
     async fn try_find_unneeded_pins(&self, name: Option<&str>) -> Result<Option<BTreeSet<u64>>> {
-        if let Some(name) = name {
+        // A holder may be archived, and the policy needs its bounds.
+        let holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
+        let postponed_names = self.state.lock().postponed_names.clone();
+        if name.is_some() || !postponed_names.is_empty() {
             // Keeping a pin is always safe, so other branches are read only to release one.
-            let mut names: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
-            names.insert(name.to_owned());
-            if self.apply_policy(names).await?.1.is_empty() {
+            let names = match name {
+                Some(name) => BTreeSet::from([name.to_owned()]),
+                None => &self.list_names().await? - &postponed_names,
+            };
+            if self.apply_policy(&names | &holders).await?.1.is_empty() {
                 return Ok(Some(BTreeSet::new()));
             }
         }
-        let (roots, nonces) = self.apply_policy(self.list_names().await?).await?;
+        let (roots, nonces) = self.apply_policy(&self.list_names().await? | &holders).await?;
         if nonces.is_empty() {
             return Ok(Some(nonces));
         }
@@ -80,7 +85,9 @@ impl Collector {
             let is_unchanged = version == get_min_version(&name);
             Ok((name, is_unchanged))
         };
-        let comparisons = collect_concurrently(self.list_names().await?, compare_bounds).await?;
+        // A name whose bounds have risen may have been archived too.
+        let names = &self.list_names().await? | &roots.keys().cloned().collect();
+        let comparisons = collect_concurrently(names, compare_bounds).await?;
         Ok(comparisons.into_values().all(|is_unchanged| is_unchanged).then_some(nonces))
     }
 

@@ -4,9 +4,11 @@
 //! 2. `holders` releases the pins that other branches no longer need, for their files or,
 //!    according to the [`PinPolicy`] and the `inventory` of all branches, for their versions.
 //! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
+//! 4. `archive` removes the deleted names that are finished from the work of later collections.
 //!
 //! Every step is safe on its own, so any number of collectors may run, pause or crash.
 
+mod archive;
 mod continuity;
 mod deferral;
 mod expiry;
@@ -36,7 +38,8 @@ pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use crate::format::{Bounds, StoredHead};
 use crate::listing::{BranchQueue, MAX_CONCURRENT_BRANCHES};
-use crate::{Branch, Error, ErrorCode, Job, JobRequest, Node, Pin, Result};
+use crate::name_catalog::NameSelection;
+use crate::{Branch, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, Node, Pin, Result};
 use deferral::Deferrals;
 use holders::HeldPin;
 
@@ -110,6 +113,8 @@ struct State {
     /// The bounds that a dry run would have raised.
     planned_bounds: BTreeMap<OwnerId, Bounds>,
     deferrals: Deferrals,
+    /// The deleted names whose last version has yet to expire. Their pins on other branches stay.
+    postponed_names: BTreeSet<String>,
     /// The first error of each branch. No later step touches such a branch.
     failures: BTreeMap<String, Error>,
 }
@@ -120,6 +125,7 @@ enum Step {
     Expire,
     ReleaseHeldPins,
     Sweep,
+    Archive,
 }
 
 impl Default for CollectionOptions {
@@ -168,15 +174,13 @@ where
 }
 
 impl Collector {
-    /// Reads the store's clock, by which the whole collection judges expiry. It fails if any head
-    /// is lost.
+    /// Reads the store's clock, by which the whole collection judges expiry.
     #[boxed_future]
     pub async fn new(
         node: Node,
         options: CollectionOptions,
         policy: Arc<dyn PinPolicy>,
     ) -> Result<Self> {
-        node.check_heads_exist().await?;
         let now_ms = node.store().read_clock_ms().await?;
         let (state, branch_queue) = Default::default();
         let pin_permits = Semaphore::new(MAX_CONCURRENT_RELEASES);
@@ -193,7 +197,7 @@ impl Collector {
         branch.open_maintenance_job(JobRequest { creates_branch: true, ..request }).await
     }
 
-    /// Collects the branch `name`, or every branch including deleted ones. A branch that fails is
+    /// Collects the branch `name`, or every branch that may have garbage. A branch that fails is
     /// left alone from then on, and the result is an error once the others are done.
     #[boxed_future]
     pub async fn collect_garbage(
@@ -202,8 +206,8 @@ impl Collector {
         job: Option<&Job>,
     ) -> Result<CollectionReport> {
         let names = match name {
-            Some(name) => BTreeSet::from([name.to_owned()]),
-            None => self.list_names().await?,
+            Some(name) => self.repair_entry(name).await.map(|()| [name.to_owned()].into())?,
+            None => self.list_due_names().await?,
         };
         let [deferred_names, frozen_names] = self.read_deferrals(&names).await?;
         self.run_step(Step::ResumeSweep, &deferred_names, job).await;
@@ -213,11 +217,15 @@ impl Collector {
         let policy_result = self.release_unneeded_pins(name, job).await;
         if name.is_none() {
             // Fencing an abandoned fork gives it a head, under which its files can be collected.
-            let new_names = &self.list_names().await? - &names;
+            let new_names = &self.list_due_names().await? - &names;
             self.run_step(Step::Expire, &new_names, job).await;
             self.run_step(Step::Sweep, &new_names, job).await;
         }
-        self.run_step(Step::Sweep, &expiring_names, job).await;
+        // `main` is last, so that its sweep finds the duplicate intents of the catalog's updates.
+        let (main_name, other_names) = expiring_names.into_iter().partition(|it| it == MAIN_BRANCH);
+        self.run_step(Step::Sweep, &other_names, job).await;
+        self.run_step(Step::Archive, &other_names, job).await;
+        self.run_step(Step::Sweep, &main_name, job).await;
         let probes = self.node.store().list_abandoned_probes(self.now_ms).await?;
         if !self.options.dry_run && !probes.is_empty() {
             self.node.check_database().await?;
@@ -261,9 +269,10 @@ impl Collector {
         Ok(())
     }
 
+    /// The names that may have readable versions.
     async fn list_names(&self) -> Result<BTreeSet<String>> {
-        let names = self.node.list_branch_names(None, usize::MAX).await?;
-        Ok(names.iter().map(ToString::to_string).collect())
+        let entries = self.node.select_names(NameSelection::Unarchived).await?;
+        Ok(entries.into_iter().map(|entry| entry.name).collect())
     }
 
     async fn run_step(&self, step: Step, names: &BTreeSet<String>, job: Option<&Job>) {
@@ -271,10 +280,14 @@ impl Collector {
             Step::Expire => "expire branches",
             Step::ReleaseHeldPins => "release pins of branches",
             Step::ResumeSweep | Step::Sweep => "sweep branches",
+            Step::Archive => "archive names",
         };
         let run = |name: String| async move {
             let has_failed = self.state.lock().failures.contains_key(&name);
-            if !has_failed && let Err(error) = self.run_branch_step(step, &name).await {
+            if !has_failed
+                && let Err(error) = self.run_branch_step(step, &name).await
+                && !self.is_given_up(&name, &error)
+            {
                 tracing::warn!(branch = name, phase, %error, "collection failed");
                 self.state.lock().failures.insert(name, error);
             }
@@ -287,11 +300,17 @@ impl Collector {
         }
     }
 
+    /// A name that was given up keeps its entry in the catalog, and has no head.
+    fn is_given_up(&self, name: &str, error: &Error) -> bool {
+        let has_no_head = |branch: Branch| branch.0.heads.guard.get_sequence() == 0;
+        error.code == ErrorCode::NotFound && self.node.get_branch(name).is_ok_and(has_no_head)
+    }
+
     async fn run_branch_step(&self, step: Step, name: &str) -> Result<()> {
         let _permit = match step {
             // This step leaves each branch with a checkpoint, and so with few rows in memory.
             Step::Expire => self.branch_queue.wait_for_memory(&self.node, name).await,
-            Step::ResumeSweep | Step::ReleaseHeldPins | Step::Sweep => None,
+            Step::ResumeSweep | Step::ReleaseHeldPins | Step::Sweep | Step::Archive => None,
         };
         let branch = &self.node.get_branch(name)?;
         match step {
@@ -300,6 +319,7 @@ impl Collector {
                 self.gather_held_pins(branch, pins);
                 Ok(())
             }
+            Step::Archive => retry_while_changing(branch, || self.archive_name(branch)).await,
             Step::ReleaseHeldPins => self.release_held_pins(branch).await,
             Step::ResumeSweep => retry_while_changing(branch, || self.resume_sweep(branch)).await,
             Step::Sweep => retry_while_changing(branch, || self.sweep_branch(branch)).await,

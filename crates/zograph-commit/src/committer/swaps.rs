@@ -204,6 +204,9 @@ async fn send_swap(
 ) -> Option<(u64, SwapOutcome)> {
     let Committer { scope, heads, .. } = &*committer;
     heads.ensure_marker(&current.head).await.ok()?;
+    if !current.head.state.control.is_live && head.state.position > current.head.state.position {
+        heads.ensure_activation(head.epoch.sequence).await.ok()?;
+    }
     let (bytes, sequence) = (head.encode(), current.head.sequence);
     let key = scope.name().head_key();
     let outcome = scope.store().swap(key, bytes.clone(), Some(&current.etag)).await;

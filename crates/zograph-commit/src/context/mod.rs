@@ -24,6 +24,7 @@ pub(crate) use run_queue::RunQueue;
 
 use crate::flow::{PerClass, SenderId};
 use crate::format::Epoch;
+use crate::format::NameEntry;
 use crate::identity::Identity;
 use crate::state::HistoryCache;
 use crate::statistics::Counters;
@@ -44,6 +45,9 @@ pub(crate) const MAX_READ_RETRIES: usize = 2;
 /// The number of waiting processes that the stagger is shaped for.
 const EXPECTED_WAITER_COUNT: f64 = 400.0;
 
+type CatalogUpdater =
+    Box<dyn Fn(&Arc<Context>, NameEntry) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
 /// What all branches of a node share.
 pub(crate) struct Context {
     pub(crate) store: Store,
@@ -57,6 +61,8 @@ pub(crate) struct Context {
     pub(crate) identity: Identity,
     /// Upgrades a database of an earlier format, or says why this process must not.
     pub(crate) upgrade_on_read: fn(Arc<Context>) -> BoxFuture<'static, Result<()>>,
+    /// Has the committer of `main` store an entry of the catalog of names.
+    pub(crate) update_catalog: CatalogUpdater,
     pub(crate) key_generator: KeyGenerator,
     pub(crate) pools: ThreadPools,
     pub(crate) read_quota: ReadQuota,

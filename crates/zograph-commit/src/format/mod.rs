@@ -10,6 +10,7 @@ mod head;
 mod intent;
 pub(crate) mod legacy;
 mod messages;
+mod name_entry;
 mod record;
 mod reply;
 mod system;
@@ -21,11 +22,12 @@ pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
 pub(crate) use head::{ShortReply, unpack_result};
 pub(crate) use intent::{BLOCKING_BATCH_BYTES, decode_batches};
 pub use intent::{Batch, EncodedBatch, Intent, IntentIndex, IntentRef};
+pub(crate) use name_entry::{CATALOG_COMPLETION_KEY, NameEntry, NameState, Section};
 pub use record::{BulkEdit, Changes, CommitInfo, Edit, Record, Rewrite};
 pub use reply::Receipt;
 pub(crate) use reply::{AttemptId, Reply};
 pub use system::{
-    CATALOG_TREE, ChangeRecord, CommitId, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, PIN_TREE,
-    Pin, PinHolder, SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord,
+    CATALOG_TREE, ChangeRecord, CommitId, JOB_TREE, LOG_TREE, LogEntry, MAX_TREE_COUNT, NAME_TREE,
+    PIN_TREE, Pin, PinHolder, SEGMENT_TREE, SETTING_TREE, Segment, WRITE_ID_TREE, WriteRecord,
     compute_digest, decode_row, encode_row, is_system_tree,
 };

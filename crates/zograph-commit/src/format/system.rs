@@ -22,6 +22,8 @@ pub const JOB_TREE: TreeId = TreeId(5);
 /// Holds the retention period, if the branch name has its own, the deletion fence, a
 /// [`ChangeRecord`] for each change, and the write ID of each job that is open or may be restarted.
 pub const SETTING_TREE: TreeId = TreeId(6);
+/// Holds a [`NameEntry`](super::NameEntry) for every other branch name. Only `main` has it.
+pub const NAME_TREE: TreeId = TreeId(7);
 /// The first user tree, reserved for the schema.
 pub const CATALOG_TREE: TreeId = TreeId(16);
 

@@ -1,10 +1,12 @@
 //! The newest head that this process has seen, and the ways to refresh it.
 
+mod activation;
 mod coalescer;
 mod integrity;
 mod recovery;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,13 +45,26 @@ pub(crate) struct HeadTracker {
     polls: Coalescer,
     last_read_latency: Mutex<Duration>,
     marker_put: OnceCell<()>,
+    /// The sequence of the last epoch for which the entry in the catalog is known to be active.
+    activated_sequence: AtomicU64,
+    activation_lock: tokio::sync::Mutex<()>,
 }
 
 impl HeadTracker {
     pub(crate) fn new(scope: BranchScope) -> Arc<Self> {
         let guard = scope.context.identity.get_guard(scope.name());
         let (latest, store_reads, polls, last_read_latency, marker_put) = Default::default();
-        Arc::new(Self { scope, guard, latest, store_reads, polls, last_read_latency, marker_put })
+        Arc::new(Self {
+            scope,
+            guard,
+            latest,
+            store_reads,
+            polls,
+            last_read_latency,
+            marker_put,
+            activated_sequence: AtomicU64::new(0),
+            activation_lock: tokio::sync::Mutex::new(()),
+        })
     }
 
     /// How long the latest read of the head from the store took.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Claim, JobId, JobProgress};
+use crate::format::{Claim, JobId, JobProgress, OpenJob};
 use crate::{BranchName, Error, ErrorCode, Result};
 
 /// The kind of a job that only reports the progress of a collection. It does not hold back the
@@ -16,6 +16,7 @@ pub const COLLECTION_JOB_KIND: &str = "gc";
 pub const SINGLE_BRANCH_SUFFIX: &str = "-branch";
 
 pub(crate) const BACKUP_JOB_KIND: &str = "backup";
+pub(crate) const COPY_PHASE: &str = "copy branches";
 
 /// The last phase of a backup. Its effect is in another store, where no refusal of the committer can
 /// prevent it, so the job cannot be cancelled in this phase.
@@ -66,6 +67,14 @@ impl JobRequest {
             timeout: Duration::from_secs(5),
             creates_branch: false,
         }
+    }
+}
+
+impl OpenJob {
+    /// Whether the job is a backup that is still choosing the heads to copy.
+    pub(crate) fn is_backup_reading_heads(&self) -> bool {
+        self.kind == BACKUP_JOB_KIND
+            && ![COPY_PHASE, PUBLICATION_PHASE].contains(&&*self.progress.phase)
     }
 }
 

@@ -5,6 +5,7 @@ mod expiry;
 mod job_status;
 mod jobs;
 mod maintenance;
+mod names;
 mod pins;
 mod request;
 mod writes;
@@ -12,12 +13,13 @@ mod writes;
 pub use changes::ChangeId;
 pub(crate) use changes::{Change, create_missing_pin_error};
 pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
-pub(crate) use job_status::{BACKUP_JOB_KIND, PUBLICATION_PHASE};
+pub(crate) use job_status::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, SINGLE_BRANCH_SUFFIX};
 pub(crate) use jobs::{FirstJob, JobOperation, encode_first_job_key, encode_write_id_key};
 pub(crate) use maintenance::{
     DELETION_FENCE_KEY, ERASED_POSITION_KEY, HAS_TOKENS_KEY, MaintenanceOperation, RewriteWriter,
 };
+pub(crate) use names::NameOperation;
 pub(crate) use pins::PinOperation;
 pub(crate) use request::{Attempt, Request, check_length};
 pub use request::{

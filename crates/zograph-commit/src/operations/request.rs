@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::Runtime;
 
-use super::{Change, ChangeId, JobOperation, MaintenanceOperation, PinOperation};
+use super::{Change, ChangeId, JobOperation, MaintenanceOperation, NameOperation, PinOperation};
 use crate::flow::{Cost, SenderId};
 use crate::format::{AttemptId, Epoch, JobId};
 use crate::{Error, ErrorCode, Result};
@@ -54,6 +54,7 @@ pub(crate) enum Request {
     Pin(PinOperation),
     Maintenance(MaintenanceOperation),
     Change(ChangeId, Change),
+    Names(NameOperation),
 }
 
 /// One try of a request. However many copies arrive, by whichever routes, the committer of
@@ -122,6 +123,7 @@ impl Request {
             Self::Pin(_)
                 | Self::Maintenance(_)
                 | Self::Change(..)
+                | Self::Names(_)
                 | Self::Job(
                     JobOperation::Close { .. }
                         | JobOperation::Cancel(_)
@@ -137,7 +139,7 @@ impl Request {
             Self::Write { write, .. } => write.creates_branch,
             Self::Status { .. } => true,
             Self::Job(operation) => operation.creates_head(),
-            Self::Pin(_) | Self::Maintenance(_) | Self::Change(..) => false,
+            Self::Pin(_) | Self::Maintenance(_) | Self::Change(..) | Self::Names(_) => false,
         }
     }
 }

@@ -7,13 +7,16 @@ use futures::FutureExt;
 use zograph_table::KeyRange;
 
 use super::changes::{decide_change, explain_fence};
+use super::names::complete_catalog;
 use super::{JobState, MAX_RESULT_BYTES, Request, check_length, jobs};
 use crate::context::BranchScope;
 use crate::format::{
     ChangeRecord, CommitInfo, Edit, MAX_TREE_COUNT, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
     encode_row, is_system_tree,
 };
-use crate::{Error, ErrorCode, Evaluator, Receipt, Result, Snapshot, Transaction, Write};
+use crate::{
+    Error, ErrorCode, Evaluator, MAIN_BRANCH, Receipt, Result, Snapshot, Transaction, Write,
+};
 
 /// Leaves the effects of `request` in `transaction`. The sequencer sets a new commit's version.
 pub(crate) async fn decide_request(
@@ -43,6 +46,7 @@ async fn dispatch_request(
         Request::Job(operation) => Box::pin(operation.decide(scope, transaction, now_ms)).await?,
         Request::Pin(operation) => Box::pin(operation.decide(transaction)).await?,
         Request::Maintenance(operation) => operation.decide(transaction)?,
+        Request::Names(operation) => Box::pin(operation.decide(transaction)).await?,
         Request::Change(id, change) => {
             Box::pin(decide_change(scope, id, change, transaction)).await?
         }
@@ -72,6 +76,9 @@ async fn decide_write(
         return replay_write(scope, transaction.snapshot(), write, nonce, record);
     }
     let result = result?;
+    if transaction.snapshot().version() == 0 && scope.name().as_str() == MAIN_BRANCH {
+        complete_catalog(transaction);
+    }
     let time_ms = scope.store().read_commit_time_ms().await;
     transaction.commit = Some(CommitInfo {
         write_id: write.write_id.clone(),
@@ -169,6 +176,9 @@ async fn evaluate_write(
     // Checked first: an evaluator that has lost writes to the limit may fail for that reason.
     transaction.check_size()?;
     let result = result?;
+    if transaction.snapshot().version() == 0 && scope.name().as_str() == MAIN_BRANCH {
+        complete_catalog(transaction);
+    }
     check_length("the result of the write", result.len(), MAX_RESULT_BYTES)?;
     check_tree_count(transaction)?;
     let adds_runs = |edit: &Edit| matches!(edit, Edit::Bulk(bulk) if !bulk.runs.is_empty());

@@ -58,9 +58,26 @@ impl Router {
                 let _ = sender.send(result.map(drop));
             }
             router.log.is_urgent.store(router.role.is_claimed(), Ordering::Relaxed);
+            if let Err(error) = router.record_deletion(epoch).await {
+                tracing::debug!(branch = %router.scope.name(), %error, "the name stays active");
+            }
         };
         self.scope.runtime().spawn(acquisition).detach();
         receiver.await.unwrap_or(Ok(()))
+    }
+
+    /// Updates the catalog if `epoch` has left the branch deleted. After a failure, a collection does so.
+    async fn record_deletion(&self, epoch: Epoch) -> Result<()> {
+        let is_deleted =
+            |it: &Arc<StoredHead>| it.head.epoch == epoch && !it.head.state.control.is_live;
+        if let Some(stored) = self.heads.get_latest().filter(is_deleted)
+            && let Some(published) = self.view.get_published()
+            && published.snapshot.position() == stored.head.state.position
+        {
+            let retention = published.snapshot.read_retention().await?;
+            self.heads.record_deletion(&stored.head, stored.head.state.time_ms, retention).await?;
+        }
+        Ok(())
     }
 
     /// Returns the committer of `epoch`, if this process has won it.
@@ -113,6 +130,12 @@ impl Router {
         }
         let address = self.scope.context.options.address.clone();
         head.start_epoch(epoch, Role::Held { address, generation: 0 });
+        let previous_state = observed.as_ref().map(|stored| &stored.head.state);
+        if previous_state.is_some_and(|state| state.control.is_live) {
+            self.heads.skip_activation(epoch);
+        } else if previous_state.is_some_and(|state| state.position < head.state.position) {
+            self.heads.ensure_activation(epoch.sequence).await?;
+        }
         let start_times = [start, Instant::now()];
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
             self.scope.increment_counter(Counter::FailedSwaps);
@@ -128,6 +151,12 @@ impl Router {
             let (heads, stored) = (self.heads.clone(), stored.clone());
             let put = async move { drop(heads.ensure_marker(&stored.head).await) };
             self.scope.runtime().spawn(put).detach();
+        }
+        if !stored.head.state.control.is_live {
+            // Overlaps the first intent too.
+            let heads = self.heads.clone();
+            let activation = async move { drop(heads.ensure_activation(epoch.sequence).await) };
+            self.scope.runtime().spawn(activation).detach();
         }
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());
         self.role.install_committer(committer.clone());

@@ -30,6 +30,11 @@ impl Database {
         if let Some(table) = table {
             self.read_schema(&name, None).await?.get_table(&table)?;
         }
+        // Both fail if a head is lost. What such a branch needs of the others is unknown.
+        match all_branches {
+            true => drop(self.node().list_branches(None, usize::MAX).await?),
+            false => self.node().check_heads_exist().await?,
+        }
         let options = CollectionOptions { dry_run, ..CollectionOptions::default() };
         let collector =
             Collector::new(self.node().clone(), options, Arc::new(self.clone())).await?;

@@ -120,7 +120,12 @@ impl Verification {
     async fn verify_branch(self: Arc<Self>, name: String) -> Result<(VerificationReport, u64)> {
         let _permit = self.branch_queue.wait_for_memory(self.database.node(), &name).await;
         let branch = self.database.get_branch(&name)?;
-        let (mut report, mut row_count) = (branch.verify_storage(&self.runs).await?, 0);
+        let (report, entry_result) = futures::join!(
+            branch.verify_storage(&self.runs),
+            self.database.node().verify_name_entry(&branch)
+        );
+        let (mut report, mut row_count) = (report?, 0);
+        report.record_damage(entry_result)?;
         let read_schema =
             |snapshot| async { Ok((Schema::read_snapshot(&snapshot).await?, snapshot)) };
         let state = report.record_damage(branch.read_system_trees(read_schema).await)?;

@@ -142,7 +142,11 @@ async fn fork_requests_do_not_depend_on_table_or_branch_counts() {
             harness.fork(&format!("b{index}"), "main").await;
         }
         // Every case then starts from a new checkpoint, with one commit only in memory.
-        harness.database.node().get_branch("main").unwrap().checkpoint().await.unwrap();
+        // The first checkpoint can start run merges, whose records would follow it.
+        for _ in 0..2 {
+            harness.database.node().get_branch("main").unwrap().checkpoint().await.unwrap();
+            tokio::time::sleep(Duration::from_secs(60)).await;
+        }
         harness.commit("main", json!([upsert_file("a", 2)])).await;
         let count_requests = async || {
             tokio::time::sleep(Duration::from_secs(600)).await;

@@ -5,6 +5,7 @@
 
 mod collection;
 mod commit;
+mod name_catalog;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -305,6 +305,11 @@ impl Process {
         }
     }
 
+    /// The requests since the process was started or resumed.
+    pub(super) fn count_requests(&self) -> u64 {
+        u64::MAX - *self.connection.request_budget.borrow()
+    }
+
     pub(super) fn pause(&self) {
         self.connection.request_budget.send_replace(0);
     }

@@ -14,6 +14,7 @@ mod leftovers;
 mod lost_branches;
 mod merge_bases;
 mod merged_names;
+mod name_catalog;
 mod paused_merges;
 mod restored_stores;
 mod result_expiry;

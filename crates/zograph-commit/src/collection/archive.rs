@@ -1,0 +1,109 @@
+//! Chooses the names that a collection visits, and archives those that need no further visit.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::timeout;
+use zograph_store::boxed_future;
+
+use super::{Collector, Roots, format_file_prefix};
+use crate::format::NameState;
+use crate::format::legacy::encode_void_marker;
+use crate::name_catalog::NameSelection;
+use crate::{Branch, ErrorCode, Result};
+
+/// An idle committer releases its role within this time.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Collector {
+    /// Returns the active names, and the deleted ones whose last commit is older than their retention.
+    #[boxed_future]
+    pub(super) async fn list_due_names(&self) -> Result<BTreeSet<String>> {
+        if !self.options.dry_run {
+            self.node.complete_catalog().await?;
+        }
+        let default_retention = self.node.resolve_retention(None).await?.period;
+        let [mut due_names, mut postponed_names] = [BTreeSet::new(), BTreeSet::new()];
+        for entry in self.node.select_names(NameSelection::Unarchived).await? {
+            let is_postponed = match entry.state {
+                NameState::Deleted { time_ms, retention, .. } => {
+                    let age = Duration::from_millis(self.now_ms.saturating_sub(time_ms));
+                    age < retention.unwrap_or(default_retention)
+                }
+                _ => false,
+            };
+            if is_postponed { &mut postponed_names } else { &mut due_names }.insert(entry.name);
+        }
+        self.state.lock().postponed_names = postponed_names;
+        Ok(due_names)
+    }
+
+    /// Activates the entry of `name` if it hides records of that name.
+    #[boxed_future]
+    pub(super) async fn repair_entry(&self, name: &str) -> Result<()> {
+        let branch = self.node.get_branch(name)?;
+        match self.node.verify_name_entry(&branch).await {
+            Err(error) if error.code == ErrorCode::Damaged && !self.options.dry_run => {
+                let epoch = branch.read_existing_head().await?.head.epoch;
+                branch.0.heads.update_entry(epoch.sequence, NameState::Active).await
+            }
+            result => result,
+        }
+    }
+
+    /// Updates the entry of `branch` if that is deleted.
+    #[boxed_future]
+    pub(super) async fn archive_name(&self, branch: &Branch) -> Result<()> {
+        if self.options.dry_run || branch.is_known_readable(None) {
+            return Ok(());
+        }
+        let roots = Roots::read(branch).await?;
+        if has_expired(&roots)
+            && let Some(committer) = branch.0.router.role.get_committer()
+        {
+            // This collection has taken the role, and only a vacant head can be archived.
+            let _ = timeout(RELEASE_TIMEOUT, committer.wait_for_end()).await;
+        }
+        // The release of the role has the position of `roots`, and a later sequence.
+        let stored = branch.read_existing_head().await?;
+        let (heads, head) = (&branch.0.heads, &stored.head);
+        if head.state.position != roots.snapshot.position() {
+            return Ok(());
+        }
+        let time_ms = match has_expired(&roots) {
+            true if !has_garbage(&roots).await? => return heads.archive_name(head).await,
+            // What is left is too recent to delete, so earlier visits would be in vain.
+            true => self.node.store().estimate_clock_ms(),
+            false => head.state.time_ms,
+        };
+        heads.record_deletion(head, time_ms, roots.snapshot.read_retention().await?).await
+    }
+}
+
+/// Whether the branch is deleted, and has neither a readable version nor a job.
+fn has_expired(roots: &Roots) -> bool {
+    !roots.snapshot.is_live()
+        && roots.bounds.min_version == roots.snapshot.version()
+        && roots.pins.is_empty()
+        && roots.snapshot.get_control().jobs.is_empty()
+}
+
+/// Whether an object is left that the sweep could not delete yet, such as a recent orphan.
+async fn has_garbage(Roots { branch, snapshot, bounds, .. }: &Roots) -> Result<bool> {
+    if bounds.min_position < snapshot.get_control().get_checkpoint_position()
+        || !snapshot.layout.added_runs.is_empty()
+    {
+        return Ok(true);
+    }
+    let name = branch.name();
+    let prefixes = [
+        format_file_prefix(name.owner()),
+        name.format_intent_prefix(),
+        name.format_submission_prefix(),
+    ];
+    let listings = try_join_all(prefixes.iter().map(|prefix| branch.store().list(prefix))).await?;
+    let (keys, void_marker_size) =
+        (branch.list_reachable_keys().await?, encode_void_marker().len() as u64);
+    Ok(listings.iter().flatten().any(|it| it.size != void_marker_size && !keys.contains(&it.key)))
+}

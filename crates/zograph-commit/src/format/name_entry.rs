@@ -1,0 +1,64 @@
+//! The rows of the catalog of names.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Has a row once the catalog has every name. That of an upgraded database starts empty.
+pub(crate) const CATALOG_COMPLETION_KEY: Bytes = Bytes::from_static(b"complete");
+
+/// What the catalog knows of one name. Of two entries, the greater one wins.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct NameEntry {
+    pub(crate) name: String,
+    /// The sequence that starts the epoch of an active name, or that of the vacant head of another.
+    pub(crate) sequence: u64,
+    pub(crate) state: NameState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum NameState {
+    /// The head may have any contents.
+    Active,
+    /// The branch does not exist, and its log ends at `position`.
+    Deleted {
+        position: u64,
+        /// The name needs no collection for one retention period from this time.
+        time_ms: u64,
+        /// The setting of the name itself.
+        retention: Option<Duration>,
+    },
+    /// Like `Deleted`, with no readable version and nothing left to collect.
+    Archived { position: u64 },
+}
+
+/// The key range of the entries in one [`NameState`], so that a scan reads no others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Section {
+    Active,
+    Deleted,
+    Archived,
+}
+
+impl NameState {
+    pub(crate) fn get_section(self) -> Section {
+        match self {
+            Self::Active => Section::Active,
+            Self::Deleted { .. } => Section::Deleted,
+            Self::Archived { .. } => Section::Archived,
+        }
+    }
+}
+
+impl Section {
+    pub(crate) const ALL: [Self; 3] = [Self::Active, Self::Deleted, Self::Archived];
+
+    pub(crate) fn get_key_prefix(self) -> &'static str {
+        match self {
+            Self::Active => "active/",
+            Self::Deleted => "deleted/",
+            Self::Archived => "archived/",
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Keeps the entry of a name in the catalog active while its log can grow.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use zograph_store::boxed_future;
+
+use super::HeadTracker;
+use crate::Result;
+use crate::format::{Epoch, Head, NameEntry, NameState, Role};
+
+impl HeadTracker {
+    /// Records that `epoch` starts on a live branch, whose entry is active already.
+    pub(crate) fn skip_activation(&self, epoch: Epoch) {
+        self.activated_sequence.fetch_max(epoch.sequence, Relaxed);
+    }
+
+    /// Activates the entry for the epoch that starts at `sequence`. That epoch must publish no record before.
+    #[boxed_future]
+    pub(crate) async fn ensure_activation(&self, sequence: u64) -> Result<()> {
+        let is_activated = || self.is_main() || self.activated_sequence.load(Relaxed) == sequence;
+        if is_activated() {
+            return Ok(());
+        }
+        let _guard = self.activation_lock.lock().await;
+        if !is_activated() {
+            self.update_entry(sequence, NameState::Active).await?;
+            self.activated_sequence.fetch_max(sequence, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Marks the name as deleted, if the stored `head` is inactive.
+    pub(crate) async fn record_deletion(
+        &self,
+        head: &Head,
+        time_ms: u64,
+        retention: Option<Duration>,
+    ) -> Result<()> {
+        let position = head.state.position;
+        self.deactivate_entry(head, NameState::Deleted { position, time_ms, retention }).await
+    }
+
+    /// Archives the name, if the stored `head` is inactive.
+    pub(crate) async fn archive_name(&self, head: &Head) -> Result<()> {
+        self.deactivate_entry(head, NameState::Archived { position: head.state.position }).await
+    }
+
+    /// A head is inactive if its next record needs a new epoch, which then activates the entry with
+    /// a higher sequence. A change of the retention looks for open jobs only among active names.
+    async fn deactivate_entry(&self, head: &Head, state: NameState) -> Result<()> {
+        let control = &head.state.control;
+        let is_inactive =
+            matches!(head.role, Role::Vacant { .. }) && !control.is_live && control.jobs.is_empty();
+        if !is_inactive || self.is_main() {
+            return Ok(());
+        }
+        self.update_entry(head.sequence, state).await
+    }
+
+    pub(crate) async fn update_entry(&self, sequence: u64, state: NameState) -> Result<()> {
+        self.check_head_integrity()?;
+        let (context, name) = (&self.scope.context, self.scope.name().to_string());
+        (context.update_catalog)(context, NameEntry { name, sequence, state }).await
+    }
+}

@@ -1,0 +1,55 @@
+//! Updates of the catalog of names, which the committer of `main` decides.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::format::{
+    CATALOG_COMPLETION_KEY, NAME_TREE, NameEntry, NameState, OpenJob, Section, encode_row,
+};
+use crate::{BranchName, Result, Transaction};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NameOperation {
+    /// Stores each entry unless its name has a greater one, so updates may be delayed or repeated.
+    Update(Vec<NameEntry>),
+    Complete,
+}
+
+impl NameOperation {
+    pub(super) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
+        match self {
+            Self::Update(entries) => {
+                for entry in entries {
+                    update_entry(entry, transaction).await?;
+                }
+            }
+            Self::Complete => complete_catalog(transaction),
+        }
+        Ok(Bytes::new())
+    }
+}
+
+pub(super) fn complete_catalog(transaction: &mut Transaction) {
+    transaction.put(NAME_TREE, CATALOG_COMPLETION_KEY, Bytes::new());
+}
+
+async fn update_entry(entry: &NameEntry, transaction: &mut Transaction) -> Result<()> {
+    // That backup may have read an earlier head of the name, and copies this catalog with it.
+    let jobs = &transaction.snapshot().get_control().jobs;
+    if entry.state != NameState::Active && jobs.iter().any(OpenJob::is_backup_reading_heads) {
+        return Ok(());
+    }
+    let format_key =
+        |section: Section| BranchName::format_key(section.get_key_prefix(), &entry.name);
+    let keys = Section::ALL.map(format_key);
+    let reads = keys.iter().map(|key| transaction.get_row::<NameEntry>(NAME_TREE, key.as_bytes()));
+    if let Some(previous) = try_join_all(reads).await?.into_iter().flatten().next() {
+        if previous >= *entry {
+            return Ok(());
+        }
+        transaction.delete(NAME_TREE, format_key(previous.state.get_section()).into());
+    }
+    transaction.put(NAME_TREE, format_key(entry.state.get_section()).into(), encode_row(entry));
+    Ok(())
+}

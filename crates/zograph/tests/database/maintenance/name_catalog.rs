@@ -1,0 +1,175 @@
+//! Deleted branches cost nothing, and their names continue where they ended.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::sleep;
+use zograph_store::Backend;
+
+use super::backup::{dump_database, merge, run_backup, try_backup};
+use super::fixture::{Cluster, EIGHT_DAYS, Process};
+use crate::harness::*;
+
+async fn run_agent(process: &Process, name: &str) {
+    process.fork(name, "main").await;
+    let commit = json!({"branch": name, "write_id": "work", "mutations": [upsert_file(name, 1)]});
+    process.database.commit(parse(commit)).await.unwrap();
+    merge(process, "main", name).await;
+    process.delete_branch(name).await;
+}
+
+async fn list_names(cluster: &Cluster) -> Vec<String> {
+    let branches = cluster.start_process().database.node().list_branches(None, 100).await.unwrap();
+    branches.into_iter().map(|branch| branch.name).collect()
+}
+
+async fn archive_deleted_names(cluster: &Cluster) {
+    let process = cluster.start_process();
+    process.commit("main", json!([upsert_file("later", 1)])).await;
+    process.compact(json!({"include_inherited": true})).await;
+    for _ in 0..3 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    assert_eq!(process.collect_all().await.branch_count, list_names(cluster).await.len() as u64);
+}
+
+/// The requests of a listing, of a collection and of a repeated backup, each in a new process.
+async fn count_idle_requests(cluster: &Cluster, copy: &Cluster) -> [u64; 3] {
+    cluster.advance_time(Duration::ZERO).await;
+    cluster.start_process().collect_all().await;
+    try_backup(cluster, copy).await.unwrap();
+    cluster.advance_time(Duration::ZERO).await;
+    let [lister, collector, source] = [(); 3].map(|()| cluster.start_process());
+    lister.database.node().list_branches(None, 100).await.unwrap();
+    collector.collect_all().await;
+    cluster.advance_time(Duration::ZERO).await;
+    let destination = copy.start_process();
+    run_backup(&source, &destination, Default::default()).await.unwrap();
+    let backup_count = source.count_requests() + destination.count_requests();
+    [lister.count_requests(), collector.count_requests(), backup_count]
+}
+
+#[tokio::test(start_paused = true)]
+async fn deleted_names_cost_no_request_each_before_or_after_their_retention() {
+    const NAME_COUNT: u64 = 100;
+    let count_requests = async |name_count| {
+        let (cluster, writer) = Cluster::create(1).await;
+        let copy = cluster.create_empty_store();
+        for index in 0..name_count {
+            run_agent(&writer, &format!("agent-{index}")).await;
+        }
+        writer.fork("live", "main").await;
+        let retained_counts = count_idle_requests(&cluster, &copy).await;
+        writer.delete_branch("live").await;
+        archive_deleted_names(&cluster).await;
+        [retained_counts, count_idle_requests(&cluster, &copy).await].concat()
+    };
+    let (few, many) = (count_requests(2).await, count_requests(NAME_COUNT).await);
+    assert!(
+        few.iter().zip(&many).all(|(few, many)| *many < few + NAME_COUNT / 3),
+        "{few:?} {many:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archived_name_keeps_its_versions_and_write_ids_also_in_backups() {
+    let (cluster, writer) = Cluster::create(1).await;
+    let [incremental, full] = [(); 2].map(|()| cluster.create_empty_store());
+    try_backup(&cluster, &incremental).await.unwrap();
+    run_agent(&writer, "agent").await;
+    archive_deleted_names(&cluster).await;
+    cluster.assert_stored_equals_reachable().await;
+    for (copy, expected_count) in [(&incremental, 2), (&incremental, 1), (&full, 2)] {
+        assert_eq!(try_backup(&cluster, copy).await.unwrap().branch_count, expected_count);
+    }
+    for store in [cluster, incremental, full] {
+        let process = store.start_process();
+        assert_eq!(process.get_branch("agent").resolve_write("work", false).await, Ok(Some(2)));
+        assert_eq!(process.fork("agent", "main").await, 4);
+        store.advance_time(Duration::ZERO).await;
+        assert_eq!(list_names(&store).await, ["agent", "main"]);
+        store.assert_undamaged().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_on_an_archived_name_reaches_the_next_backup() {
+    let (cluster, writer) = Cluster::create(1).await;
+    let copy = cluster.create_empty_store();
+    run_agent(&writer, "agent").await;
+    archive_deleted_names(&cluster).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    assert_eq!(writer.get_branch("agent").resolve_write("late", false).await, Ok(None));
+    cluster.advance_time(Duration::ZERO).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    assert!(copy.start_process().get_branch("agent").find_write("late").await.unwrap().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_created_again_beside_a_paused_collector_stays_listed() {
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(request_count).await;
+        writer.fork("agent", "main").await;
+        writer.delete_branch("agent").await;
+        cluster.advance_time(EIGHT_DAYS).await;
+        let collector = cluster.start_process();
+        let mut collection = Box::pin(collector.try_collect_all());
+        if !collector.pause_during(request_count * 3, &mut collection).await {
+            assert_eq!(writer.collect_all().await.branch_count, 1);
+            break;
+        }
+        writer.fork("agent", "main").await;
+        collector.resume();
+        collection.await.ok();
+        cluster.advance_time(Duration::ZERO).await;
+        assert_eq!(list_names(&cluster).await, ["agent", "main"], "{request_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_agrees_with_its_catalog_if_names_change_while_it_reads_heads() {
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(request_count).await;
+        let copy = cluster.create_empty_store();
+        run_agent(&writer, "old").await;
+        writer.fork("doomed", "main").await;
+        cluster.advance_time(Duration::ZERO).await;
+        try_backup(&cluster, &copy).await.unwrap();
+        let (source, destination) = (cluster.start_process(), copy.start_process());
+        let mut backup = Box::pin(run_backup(&source, &destination, Default::default()));
+        if !source.pause_during(request_count, &mut backup).await {
+            break;
+        }
+        writer.delete_branch("doomed").await;
+        writer.fork("old", "main").await;
+        writer.fork("new", "old").await;
+        sleep(Duration::from_secs(5)).await;
+        source.resume();
+        backup.await.unwrap();
+        copy.assert_undamaged().await;
+        let (names, reader) = (list_names(&copy).await, copy.start_process());
+        for name in ["doomed", "old", "new"] {
+            let exists = reader.get_branch(name).get_snapshot(None).await.is_ok();
+            assert_eq!(names.iter().any(|it| it == name), exists, "{name} at {request_count}");
+        }
+        try_backup(&cluster, &copy).await.unwrap();
+        assert_eq!(dump_database(&copy).await, dump_database(&cluster).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_a_restored_main_lacks_is_reported_and_entered_by_its_collection() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("source", "main").await;
+    cluster.advance_time(Duration::ZERO).await;
+    let head = cluster.objects.get("heads/main").await.unwrap().bytes;
+    writer.fork("agent", "source").await;
+    cluster.advance_time(Duration::ZERO).await;
+    cluster.objects.put("heads/main", head).await.unwrap();
+    let process = cluster.start_process();
+    assert!(process.verify_all().await.problems[0].contains("catalog of names"));
+    process.database.collect_garbage(parse(json!({"branch": "agent"}))).await.unwrap();
+    assert_eq!(list_names(&cluster).await, ["agent", "main", "source"]);
+    cluster.assert_undamaged().await;
+}

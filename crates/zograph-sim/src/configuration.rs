@@ -11,10 +11,21 @@ use zograph_table::TableOptions;
 
 use crate::environment::{ClusterOptions, NetworkFaults, Random, StoreFault};
 use crate::faults::{Episode, FaultOptions};
-use crate::workload::{Action, BRANCHES, WorkloadOptions};
+use crate::workload::{Action, BRANCHES, CHAIN_BRANCHES, WorkloadOptions};
 
 /// The number of actions that the clients of one run share.
 const ACTION_COUNT: usize = 160;
+
+/// The branches of a randomized run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Topology {
+    /// `main` and at most two forks
+    #[default]
+    Flat,
+    /// A chain of nine forks, with re-created names and merges in both directions, beside
+    /// collections and backups
+    Chain,
+}
 
 pub(crate) struct Configuration {
     pub(crate) cluster: ClusterOptions,
@@ -27,9 +38,13 @@ pub(crate) struct Configuration {
 }
 
 impl Configuration {
-    pub(crate) fn generate(random: &Random) -> Self {
+    pub(crate) fn generate(random: &Random, topology: Topology) -> Self {
         let client_count = random.choose_item(&[1, 2, 4, 8, 16]);
-        let workload = generate_workload_options(random);
+        let workload = match topology {
+            Topology::Flat => generate_workload_options(random),
+            Topology::Chain => generate_chain_options(random),
+        };
+        let min_duration_ms = if topology == Topology::Chain { 40_000 } else { 5000 };
         let action_count = if workload.filler_count > 0 { ACTION_COUNT / 2 } else { ACTION_COUNT };
         Self {
             cluster: generate_cluster_options(random, workload.filler_count > 0),
@@ -37,7 +52,7 @@ impl Configuration {
             faults: generate_fault_options(random),
             client_count,
             actions_per_client: action_count / client_count,
-            duration: random.sample_duration(5000..=90_000),
+            duration: random.sample_duration(min_duration_ms..=90_000),
         }
     }
 }
@@ -82,6 +97,7 @@ fn generate_cluster_options(random: &Random, has_large_table: bool) -> ClusterOp
             ..NodeOptions::default()
         },
         table: if has_small_tables { small_tables } else { TableOptions::default() },
+        hardware: None,
     }
 }
 
@@ -129,6 +145,7 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
     ];
     WorkloadOptions {
         actions,
+        branches: &BRANCHES,
         key_count: random.choose_item(&[2, 6, 20]),
         // Above 1,000 changed rows a merge adopts files, and above 5,000 it is a job. Above
         // 10,000 rows an index is built by a job.
@@ -143,6 +160,34 @@ fn generate_workload_options(random: &Random) -> WorkloadOptions {
         merge_pairs: pairs[random.choose_item(&[0..1, 1..2, 0..2, 0..2, 0..6])].to_vec(),
         max_think_time_ms: random.choose_item(&[10, 300, 8000]),
         fault_probability: random.choose_item(&[0.0, 0.03, 0.2]),
+    }
+}
+
+fn generate_chain_options(random: &Random) -> WorkloadOptions {
+    use Action::*;
+    let mut options = generate_workload_options(random);
+    let branch_actions = [
+        (Fork, 50),
+        (Delete, 8),
+        (Merge, 50),
+        (CrossMerge, 6),
+        (Collect, 10),
+        (Backup, 6),
+        (Compact, 4),
+    ];
+    options.actions.retain(|(action, _)| branch_actions.iter().all(|(other, _)| other != action));
+    options.actions.extend(branch_actions);
+    // A distance of 1 pairs each fork with its source.
+    let max_distance = random.choose_item(&[1, 3, CHAIN_BRANCHES.len()]);
+    let pairs = (1..=max_distance).flat_map(|distance| {
+        CHAIN_BRANCHES.into_iter().zip(CHAIN_BRANCHES.into_iter().skip(distance))
+    });
+    WorkloadOptions {
+        branches: &CHAIN_BRANCHES,
+        merge_pairs: pairs.flat_map(|(first, second)| [(first, second), (second, first)]).collect(),
+        retention_s: options.retention_s.or(Some(0)),
+        max_think_time_ms: options.max_think_time_ms.min(1000),
+        ..options
     }
 }
 

@@ -6,16 +6,19 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | [`environment`] | Processes, clocks, the store and the network |
+//! | [`environment`] | Processes, cores, clocks, the store and the network |
 //! | [`workload`] | Clients, and the history of their calls |
 //! | [`check`] | The model of a graph, and the promises that a history must keep |
+//! | [`load`] | Open-loop load on hundreds of servers with finite cores, and its limits |
 //! | `configuration`, `faults`, `run` | One randomized run |
 
 pub mod check;
 mod configuration;
 pub mod environment;
 mod faults;
+pub mod load;
 mod run;
 pub mod workload;
 
+pub use configuration::Topology;
 pub use run::{Summary, run_seed, run_seeds};

@@ -9,10 +9,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zograph::ErrorCode;
 use zograph::branches::OnConflict;
-use zograph_commit::Counter;
 
 use crate::check::{check_collection, check_session, check_storage};
-use crate::configuration::Configuration;
+use crate::configuration::{Configuration, Topology};
 use crate::environment::{Cluster, ProcessId, Report, Simulator, simulate};
 use crate::faults::FaultInjector;
 use crate::workload::{BRANCHES, Change, Request, Session, Step, run_client};
@@ -31,6 +30,9 @@ const QUIET_PERIOD: Duration = Duration::from_secs(12);
 /// The versions per branch that are read back at the end.
 const SAMPLED_VERSION_COUNT: u64 = 12;
 
+/// At most this many pairs of branches are merged at the end.
+const MAX_FINAL_MERGE_COUNT: usize = 20;
+
 /// The combined reports of many runs.
 #[derive(Debug, Default)]
 pub struct Summary {
@@ -40,13 +42,14 @@ pub struct Summary {
 }
 
 /// Runs the simulation that `seed` determines.
-pub fn run_seed(seed: u64) -> Report {
-    simulate(seed, run_scenario)
+pub fn run_seed(seed: u64, topology: Topology) -> Report {
+    simulate(seed, |simulator| run_scenario(simulator, topology))
 }
 
 /// Runs `seeds` on `thread_count` threads, and passes each report to `observer`.
 pub fn run_seeds(
     seeds: Range<u64>,
+    topology: Topology,
     thread_count: usize,
     observer: impl Fn(u64, &Report) + Sync,
 ) -> Summary {
@@ -54,7 +57,7 @@ pub fn run_seeds(
     let take_seed = || seeds.lock().next();
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            let report = run_seed(seed);
+            let report = run_seed(seed, topology);
             observer(seed, &report);
             let mut summary = summary.lock();
             for (name, count) in report.event_counts {
@@ -69,8 +72,8 @@ pub fn run_seeds(
     summary.into_inner()
 }
 
-async fn run_scenario(simulator: Simulator) {
-    let configuration = Configuration::generate(simulator.random());
+async fn run_scenario(simulator: Simulator, topology: Topology) {
+    let configuration = Configuration::generate(simulator.random(), topology);
     let Configuration { cluster, workload, faults, client_count, actions_per_client, duration } =
         configuration;
     tracing::info!(profile = ?cluster.profile, ?workload, ?faults, "configuration");
@@ -98,8 +101,11 @@ async fn run_scenario(simulator: Simulator) {
     cluster.store.release_requests();
     require_quiescence(&cluster).await;
     // A takeover may still publish the intents of a crashed committer, so each branch gets one.
-    for branch in
-        BRANCHES.into_iter().filter(|branch| cluster.store.inspect_head(branch, |_| ()).is_some())
+    for &branch in session
+        .options
+        .branches
+        .iter()
+        .filter(|branch| cluster.store.inspect_head(branch, |_| ()).is_some())
     {
         session.get_status(&cluster.choose_server(), branch, "last", false).await;
     }
@@ -110,20 +116,7 @@ async fn run_scenario(simulator: Simulator) {
         merge_all_pairs(&session).await;
     }
     check_session(&session, SAMPLED_VERSION_COUNT).await;
-    for &counter in Counter::ALL {
-        simulator
-            .count_events(format!("counter/{}", counter.get_name()), cluster.sum_counter(counter));
-    }
-    for statistics in cluster.list_shared_cache_statistics() {
-        for (name, count) in [
-            ("hit", statistics.hit_count),
-            ("miss", statistics.miss_count),
-            ("fallback", statistics.fallback_count),
-            ("received_chunk", statistics.received_chunk_count),
-        ] {
-            simulator.count_events(format!("shared_cache/{name}"), count);
-        }
-    }
+    cluster.count_protocol_events();
 }
 
 async fn require_progress(session: &Arc<Session>) {
@@ -186,7 +179,7 @@ async fn require_job_resolution(session: &Session) {
 /// has cached no base, and the check of the history judges its outcome.
 async fn merge_all_pairs(session: &Session) {
     let store = &session.cluster.store;
-    let mut branches = Vec::from(BRANCHES);
+    let mut branches = Vec::from(session.options.branches);
     branches.retain(|branch| store.get_version(branch) > 0);
     let mut pairs = Vec::new();
     for &branch in &branches {
@@ -194,7 +187,7 @@ async fn merge_all_pairs(session: &Session) {
             branches.iter().filter(|&&other| other != branch).map(|&other| (branch, other)),
         );
     }
-    while !pairs.is_empty() {
+    for _ in 0..pairs.len().min(MAX_FINAL_MERGE_COUNT) {
         let (branch, source) = pairs.swap_remove(session.random().sample_index(pairs.len()));
         let version = store.get_version(source);
         let change = Change::Merge { source, version, on_conflict: OnConflict::Source };

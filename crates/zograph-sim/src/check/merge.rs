@@ -85,7 +85,11 @@ impl Merged {
         let mut merged = Self { tables: Tables::default(), ..left.clone() };
         for table in Table::ALL {
             let mut results = Vec::new();
-            for (base, states) in base.group_sides(table, [right, &left.tables], true) {
+            // Two tables that the bases added under one name are one only if a side has merged them.
+            let states = right.get(table).ok().zip(left.tables.get(table).ok());
+            let unifies_added = !base.unknown_rows.is_empty()
+                || states.is_none_or(|states| is_unified(table, states.into(), sides));
+            for (base, states) in base.group_sides(table, [right, &left.tables], unifies_added) {
                 let has_base = states[0].is_some() || !base.unknown_rows.is_empty();
                 let base = if has_base { base } else { &Self::default() };
                 results.extend(merged.clone().add_table(table, states, base, merge_bases));

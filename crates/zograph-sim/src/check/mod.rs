@@ -33,7 +33,7 @@ pub async fn check_session(session: &Session, sample_count: u64) {
     let simulator = &session.cluster.simulator;
     let server = session.cluster.start_batch_process();
     let mut logs = BTreeMap::new();
-    for branch in BRANCHES {
+    for &branch in session.options.branches {
         match read_log(&server, branch).await {
             Ok(log) => logs.insert(branch, log),
             Err(error) => {

@@ -19,6 +19,8 @@ pub(super) type Ancestry = BTreeMap<Incarnation, u64>;
 pub(super) struct State {
     pub(super) tables: Tables,
     pub(super) incarnation: Incarnation,
+    /// The number of forks between `main` and this incarnation.
+    pub(super) fork_depth: usize,
     /// It includes this version.
     pub(super) ancestry: Ancestry,
     /// The last version that changed each account, including deleted ones.
@@ -72,7 +74,8 @@ impl State {
             };
             change_versions.extend(is_changed.then_some((key.0, version)));
         }
-        Self { tables, incarnation: self.incarnation, ancestry, change_versions, ..Self::default() }
+        let Self { incarnation, fork_depth, .. } = *self;
+        Self { tables, incarnation, fork_depth, ancestry, change_versions, ..Self::default() }
     }
 
     /// Makes `source` an ancestor.

@@ -98,9 +98,17 @@ impl Timelines {
             Change::Fork { source, version: source_version } => {
                 let source = get_state(source, source_version)?;
                 current.err().ok_or(Conflict)?;
-                let mut empty = State { incarnation: (branch, version), ..State::default() };
+                let (incarnation, fork_depth) = ((branch, version), source.fork_depth + 1);
+                let mut empty = State { incarnation, fork_depth, ..State::default() };
                 empty.add_source(source);
-                empty.create_successor(version, source.tables.clone())
+                let is_descendant = source.ancestry.keys().any(|(name, _)| *name == branch);
+                let events = [
+                    (fork_depth >= 8).then_some("fork_at_depth_8"),
+                    (version > 1).then_some("recreated_name"),
+                    is_descendant.then_some("recreated_name_from_descendant"),
+                ];
+                let events = events.into_iter().flatten().collect();
+                State { events, ..empty.create_successor(version, source.tables.clone()) }
             }
             Change::Load { mode, ids, link, label } => current?
                 .create_successor(version, copy_tables()?.apply_load(mode, ids, link, label)?),
@@ -144,6 +152,8 @@ impl Timelines {
         for state in outcomes.iter_mut().flatten().flatten() {
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
+            state.events.extend((source.fork_depth >= 8).then_some("merge_from_depth_8"));
+            state.events.extend((target.fork_depth >= 8).then_some("merge_into_depth_8"));
         }
         // An unavailable base can cause a refusal, but never another result.
         for base in self.list_partial_bases(&common, MAX_BASE_DEPTH, sides) {

@@ -9,7 +9,7 @@ use zograph::ErrorCode::*;
 use zograph::{Error, WriteStatus};
 
 use super::timeline::Timelines;
-use crate::workload::{BRANCHES, Call, Change, Moment, Request, Response, Session};
+use crate::workload::{Call, Change, Moment, Request, Response, Session};
 
 pub(super) type Verdict = Result<(), String>;
 
@@ -28,7 +28,7 @@ pub(super) struct Checker<'a> {
 /// Returns the violations.
 pub(super) fn check_calls(session: &Session, calls: &[Call], timelines: &Timelines) -> Vec<String> {
     let mut violations = Vec::new();
-    for branch in BRANCHES {
+    for &branch in session.options.branches {
         let (logged, published) =
             (timelines.count_versions(branch), session.cluster.store.get_version(branch));
         if logged != published {

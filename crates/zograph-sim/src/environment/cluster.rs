@@ -5,14 +5,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use zograph::{Database, PayloadEvaluator};
+use zograph::Database;
 use zograph_commit::format::Role;
-use zograph_commit::{Counter, Node, NodeOptions, Transport};
+use zograph_commit::{Counter, Node, NodeOptions, ThreadPools, Transport};
 use zograph_emulator::Profile;
 use zograph_table::{SharedCacheStatistics, TableOptions, TableStore};
 
+use super::connections::{ConnectionPool, Origin};
+use super::cpu::ThreadPool;
+use super::metering::{MeteredEvaluator, create_cache_meter};
 use super::network::Endpoint;
-use super::{Network, ProcessId, SimulatedStore, Simulator};
+use super::{Hardware, Network, ProcessId, SimulatedStore, Simulator};
 
 /// The settings of all servers.
 #[derive(Clone, Default)]
@@ -27,6 +30,8 @@ pub struct ClusterOptions {
     /// The address and the transport are set per server.
     pub node: NodeOptions,
     pub table: TableOptions,
+    /// Without it, CPU time is free, and each peer message travels by itself.
+    pub hardware: Option<Hardware>,
 }
 
 /// One process with its database handle.
@@ -37,7 +42,7 @@ pub struct Server {
     simulator: Simulator,
 }
 
-/// A store, a network and a fixed number of restartable servers.
+/// A store, a network and restartable servers.
 pub struct Cluster {
     pub simulator: Simulator,
     pub store: Arc<SimulatedStore>,
@@ -73,14 +78,15 @@ impl Cluster {
             servers: Mutex::default(),
             all_servers: Mutex::default(),
         };
-        let servers = (0..cluster.count_servers()).map(|index| cluster.start_process(Some(index)));
+        let servers =
+            (0..cluster.options.server_count).map(|index| cluster.start_process(Some(index)));
         *cluster.servers.lock() = servers.collect();
         Arc::new(cluster)
     }
 
     /// Returns the number of servers.
     pub fn count_servers(&self) -> usize {
-        self.options.server_count
+        self.servers.lock().len()
     }
 
     /// Returns the largest error that a wall clock may have. Without a sample of the store's clock,
@@ -129,6 +135,14 @@ impl Cluster {
         self.servers.lock()[index] = self.start_process(Some(index));
     }
 
+    /// Starts a server with a new address, and returns its index.
+    pub fn add_server(&self) -> usize {
+        let index = self.count_servers();
+        let server = self.start_process(Some(index));
+        self.servers.lock().push(server);
+        index
+    }
+
     /// Starts a process that has only store access.
     pub fn start_batch_process(&self) -> Server {
         self.start_process(None)
@@ -136,13 +150,18 @@ impl Cluster {
 
     /// Returns the connection of `server` to the destination of backups.
     pub fn connect_backup_store(&self, server: &Server) -> zograph::Store {
-        self.backup_store.connect(server.process, server.database.store().runtime().clone(), false)
+        self.backup_store.connect(
+            server.process,
+            server.database.store().runtime().clone(),
+            false,
+            None,
+        )
     }
 
     /// Starts a process on the destination of backups.
     pub fn start_backup_reader(&self) -> Server {
         let (process, runtime) = self.simulator.create_process();
-        let store = self.backup_store.connect(process, runtime, false);
+        let store = self.backup_store.connect(process, runtime, false, None);
         let database = Database::new(store, self.options.node.clone());
         Server { process, database, simulator: self.simulator.clone() }
     }
@@ -162,27 +181,69 @@ impl Cluster {
         servers.iter().map(|it| it.database.node().tables().get_shared_cache_statistics()).collect()
     }
 
+    /// Adds the sum of each counter to the report.
+    pub fn count_protocol_events(&self) {
+        for &counter in Counter::ALL {
+            let name = format!("counter/{}", counter.get_name());
+            self.simulator.count_events(name, self.sum_counter(counter));
+        }
+        for statistics in self.list_shared_cache_statistics() {
+            for (name, count) in [
+                ("hit", statistics.hit_count),
+                ("miss", statistics.miss_count),
+                ("fallback", statistics.fallback_count),
+                ("received_chunk", statistics.received_chunk_count),
+            ] {
+                self.simulator.count_events(format!("shared_cache/{name}"), count);
+            }
+        }
+    }
+
+    fn create_transport(&self, index: usize) -> Arc<dyn Transport> {
+        let (simulator, network) = (self.simulator.clone(), self.network.clone());
+        let Some(hardware) = self.options.hardware else {
+            return Arc::new(Endpoint { network, index });
+        };
+        let get_latency = self.options.profile.get_parameters().read;
+        Arc::new(ConnectionPool::new(Origin { simulator, network, hardware, index, get_latency }))
+    }
+
+    fn create_thread_pools(&self, process: ProcessId, hardware: Hardware) -> ThreadPools {
+        let [commits, reads, evaluations] =
+            [ThreadPool::Commits, ThreadPool::Requests, ThreadPool::Evaluations]
+                .map(|pool| self.simulator.create_runtime(process, Some(pool)));
+        ThreadPools { commits, reads, evaluations, thread_count: hardware.thread_count }
+    }
+
     fn start_process(&self, index: Option<usize>) -> Server {
         let ClusterOptions { server_count, store_only_count, node, table, .. } =
             self.options.clone();
         let (process, runtime) = self.simulator.create_process();
         tracing::info!(?process, ?index, "start");
-        let store = self.store.connect(process, runtime, !self.options.skips_clock_sample);
-        let index = index.filter(|index| index + store_only_count < server_count);
-        let create_transport = |index| {
-            Arc::new(Endpoint { network: self.network.clone(), index }) as Arc<dyn Transport>
-        };
+        let (executor, hardware) = (&self.simulator.executor, index.and(self.options.hardware));
+        if let Some((hardware, index)) = hardware.zip(index) {
+            executor.assign_hardware(process, &hardware, index);
+        }
+        let store =
+            self.store.connect(process, runtime, !self.options.skips_clock_sample, hardware);
+        let store_only_indexes = server_count.saturating_sub(store_only_count)..server_count;
+        let index = index.filter(|index| !store_only_indexes.contains(index));
         let options = NodeOptions {
             address: index.map(|index| index.to_string()),
-            transport: index.map(create_transport),
+            transport: index.map(|index| self.create_transport(index)),
+            thread_pools: hardware.map(|hardware| self.create_thread_pools(process, hardware)),
             ..node
         };
         let tables = TableStore::with_options(store, options.cache_bytes, table);
-        let node = Node::with_tables(tables, Arc::new(PayloadEvaluator), options);
+        if hardware.is_some() {
+            executor.set_cost_meter(process, Box::new(create_cache_meter(tables.clone())));
+        }
+        let evaluator = Arc::new(MeteredEvaluator(self.simulator.clone()));
+        let node = Node::with_tables(tables, evaluator, options);
         if let Some(index) = index {
             self.network.add_listener(index, process, node.clone());
-            let member = node.clone();
-            drop(self.simulator.spawn(process, async move { member.join_cluster(None).await }));
+            let (member, zone) = (node.clone(), hardware.map(|it| it.get_zone(index).to_string()));
+            drop(self.simulator.spawn(process, async move { member.join_cluster(zone).await }));
         }
         let database = Database::from_node(node);
         let server = Server { process, database, simulator: self.simulator.clone() };

@@ -8,13 +8,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use super::Random;
+use super::cpu::{CpuScheduler, CpuStep, TICK, ThreadPool};
+use super::{Hardware, Random, Work};
 
 /// More polls than this without time advancing are a busy loop.
 const MAX_POLLS_PER_INSTANT: u64 = 2_000_000;
@@ -50,11 +52,17 @@ struct TaskWaker {
 
 struct Task {
     process: ProcessId,
+    pool: ThreadPool,
+    /// The scheduler's index of `pool`, unless the process's CPU time is free.
+    pool_index: Option<usize>,
     /// `None` while it is polled.
     future: Option<BoxFuture<'static, ()>>,
     waker: Arc<TaskWaker>,
     is_stalled: bool,
 }
+
+/// Returns the cost of a process's work since the last call that nothing else has charged.
+type CostMeter = Box<dyn FnMut() -> Duration + Send>;
 
 #[derive(Default)]
 struct State {
@@ -65,6 +73,14 @@ struct State {
     stall_probability: f64,
     /// A hash of which task ran when.
     schedule_hash: u64,
+    cpu: CpuScheduler,
+    cost_meters: BTreeMap<ProcessId, CostMeter>,
+    /// Of the task that was polled last.
+    current_pool: ThreadPool,
+    /// What the current poll has cost so far.
+    charged_time: Duration,
+    /// When a timer for the next tick was last started.
+    tick_timer_ms: Option<u64>,
 }
 
 pub(super) struct Executor {
@@ -112,6 +128,24 @@ impl Executor {
         ProcessId(state.processes.len() - 1)
     }
 
+    /// Makes the later tasks of `process` run on the machine of server `index`.
+    pub(super) fn assign_hardware(&self, process: ProcessId, hardware: &Hardware, index: usize) {
+        self.state.lock().cpu.add_process(process, hardware, index);
+    }
+
+    /// Calls `meter` after each poll of `process`.
+    pub(super) fn set_cost_meter(&self, process: ProcessId, meter: CostMeter) {
+        self.state.lock().cost_meters.insert(process, meter);
+    }
+
+    pub(super) fn charge_time(&self, cost: Duration) {
+        self.state.lock().charged_time += cost;
+    }
+
+    pub(super) fn get_cpu_time(&self, process: ProcessId) -> Duration {
+        self.state.lock().cpu.get_used_time(process)
+    }
+
     pub(super) fn get_process_state(&self, process: ProcessId) -> ProcessState {
         self.state.lock().processes[process.0]
     }
@@ -126,14 +160,23 @@ impl Executor {
         }
     }
 
-    pub(super) fn spawn(&self, process: ProcessId, future: BoxFuture<'static, ()>) {
+    /// Without `pool`, the task runs in that of the calling task.
+    pub(super) fn spawn(
+        &self,
+        process: ProcessId,
+        pool: Option<ThreadPool>,
+        future: BoxFuture<'static, ()>,
+    ) {
         let mut state = self.state.lock();
+        let pool = pool.unwrap_or(state.current_pool);
+        let pool_index = state.cpu.find_pool(process, pool);
         let task_id = state.next_task_id;
         state.next_task_id += 1;
         let queue = self.queue.clone();
         let waker = Arc::new(TaskWaker { task_id, is_queued: AtomicBool::new(false), queue });
         waker.wake_by_ref();
-        let task = Task { process, future: Some(future), waker, is_stalled: false };
+        let task =
+            Task { process, pool, pool_index, future: Some(future), waker, is_stalled: false };
         state.tasks.insert(task_id, task);
     }
 
@@ -141,12 +184,18 @@ impl Executor {
     pub(super) fn poll_tasks(self: &Arc<Self>, context: &Context<'_>) -> Poll<String> {
         let time_ms = self.get_time_ms();
         for _ in 0..MAX_POLLS_PER_INSTANT {
-            let Some(task_id) = self.choose_task() else {
+            let Some((task_id, charged_process)) = self.choose_task(time_ms) else {
+                if self.start_tick_timer(time_ms) {
+                    continue;
+                }
                 self.queue.executor.register(context.waker());
                 return Poll::Pending;
             };
             if let Err(message) = self.poll_task(task_id, time_ms) {
                 return Poll::Ready(message);
+            }
+            if let Some(process) = charged_process {
+                self.charge_poll(process);
             }
         }
         Poll::Ready(format!("tasks were polled {MAX_POLLS_PER_INSTANT} times at one instant"))
@@ -154,6 +203,8 @@ impl Executor {
 
     /// Drops every task, including those that destructors spawn.
     pub(super) fn drop_tasks(&self) {
+        let cost_meters = std::mem::take(&mut self.state.lock().cost_meters);
+        drop(cost_meters);
         loop {
             let tasks = std::mem::take(&mut self.state.lock().tasks);
             if tasks.is_empty() {
@@ -162,13 +213,52 @@ impl Executor {
         }
     }
 
-    fn choose_task(&self) -> Option<u64> {
-        let mut state = self.state.lock();
+    /// Returns the next task, and its process if that pays for the poll.
+    fn choose_task(&self, time_ms: u64) -> Option<(u64, Option<ProcessId>)> {
+        let state = &mut *self.state.lock();
         let mut woken = self.queue.task_ids.lock();
-        woken.sort_unstable();
-        state.runnable.append(&mut woken);
-        let count = state.runnable.len();
-        (count > 0).then(|| state.runnable.swap_remove(self.random.sample_index(count)))
+        state.charged_time = Duration::ZERO;
+        loop {
+            woken.sort_unstable();
+            for task_id in woken.drain(..) {
+                match state.tasks.get(&task_id).and_then(|task| task.pool_index) {
+                    Some(pool_index) => state.cpu.enqueue_task(pool_index, task_id),
+                    None => state.runnable.push(task_id),
+                }
+            }
+            if !state.runnable.is_empty() {
+                let index = self.random.sample_index(state.runnable.len());
+                return Some((state.runnable.swap_remove(index), None));
+            }
+            match state.cpu.take_step(time_ms)? {
+                CpuStep::Wake(task_ids) => *woken = task_ids,
+                CpuStep::Poll(task_id) => {
+                    let process = state.tasks.get(&task_id).map(|task| task.process);
+                    return Some((task_id, process.or(Some(ProcessId::ENVIRONMENT))));
+                }
+            }
+        }
+    }
+
+    fn charge_poll(&self, process: ProcessId) {
+        let state = &mut *self.state.lock();
+        let meter = state.cost_meters.get_mut(&process);
+        let metered_time = meter.map_or(Duration::ZERO, |meter| meter());
+        let cost = Work::Poll.compute_cost(0) + state.charged_time + metered_time;
+        state.cpu.finish_poll(cost, std::mem::take(&mut self.queue.task_ids.lock()));
+    }
+
+    /// Makes the executor run in the next tick if a machine needs that. Returns whether it spawned
+    /// a task for it.
+    fn start_tick_timer(&self, time_ms: u64) -> bool {
+        let mut state = self.state.lock();
+        let is_due =
+            state.cpu.is_saturated() && state.tick_timer_ms.replace(time_ms) != Some(time_ms);
+        drop(state);
+        if is_due {
+            self.spawn(ProcessId::ENVIRONMENT, None, Box::pin(sleep(TICK)));
+        }
+        is_due
     }
 
     fn poll_task(self: &Arc<Self>, task_id: u64, time_ms: u64) -> Result<(), String> {
@@ -215,13 +305,14 @@ impl Executor {
             {
                 task.is_stalled = true;
                 drop(guard);
-                self.spawn(ProcessId::ENVIRONMENT, Box::pin(self.clone().end_stall(task_id)));
+                self.spawn(ProcessId::ENVIRONMENT, None, Box::pin(self.clone().end_stall(task_id)));
                 None
             }
             ProcessState::Running => {
                 let step = (task_id << 32 ^ time_ms).to_le_bytes();
                 state.schedule_hash =
                     xxhash_rust::xxh3::xxh3_64_with_seed(&step, state.schedule_hash);
+                state.current_pool = task.pool;
                 Some((task.process, task.future.take()?, task.waker.clone().into()))
             }
         }

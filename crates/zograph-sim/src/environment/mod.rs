@@ -2,7 +2,11 @@
 
 mod audit;
 mod cluster;
+mod connections;
+mod cpu;
 mod executor;
+mod hardware;
+mod metering;
 mod network;
 mod random;
 mod simulator;
@@ -10,6 +14,7 @@ mod store;
 
 pub use cluster::{Cluster, ClusterOptions, Server};
 pub use executor::ProcessId;
+pub use hardware::{Hardware, Work};
 pub use network::{Network, NetworkFaults, Partition};
 pub use random::Random;
 pub use simulator::{Report, Simulator, simulate};

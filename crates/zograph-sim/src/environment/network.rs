@@ -1,6 +1,6 @@
 //! The connections between servers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
 use std::sync::Arc;
 
@@ -38,6 +38,16 @@ struct State {
     listeners: BTreeMap<usize, (ProcessId, Node)>,
     partitions: BTreeMap<(usize, usize), Partition>,
     faults: NetworkFaults,
+    /// These servers reach only each other.
+    isolated_servers: BTreeSet<usize>,
+}
+
+impl State {
+    fn find_partition(&self, sender: usize, receiver: usize) -> Option<Partition> {
+        let is_isolated = |index| self.isolated_servers.contains(&index);
+        let isolation = (is_isolated(sender) != is_isolated(receiver)).then_some(Partition::Silent);
+        isolation.or(self.partitions.get(&(sender, receiver)).copied())
+    }
 }
 
 /// Carries peer messages. The address of a server is its index.
@@ -57,7 +67,7 @@ impl Network {
         Arc::new(Self { simulator, state: Mutex::default() })
     }
 
-    /// Sets the faults of later messages.
+    /// Sets the faults of later messages. The connections of servers with hardware have none.
     pub fn set_faults(&self, faults: NetworkFaults) {
         self.state.lock().faults = faults;
     }
@@ -71,10 +81,16 @@ impl Network {
         };
     }
 
+    /// Cuts both directions between `servers` and all others.
+    pub fn isolate_servers(&self, servers: impl IntoIterator<Item = usize>) {
+        self.state.lock().isolated_servers.extend(servers);
+    }
+
     /// Ends all faults and partitions.
     pub fn heal(&self) {
         let mut state = self.state.lock();
         state.partitions.clear();
+        state.isolated_servers.clear();
         state.faults = NetworkFaults::default();
     }
 
@@ -87,11 +103,23 @@ impl Network {
         let _listeners = std::mem::take(&mut self.state.lock().listeners);
     }
 
+    /// Returns whether both directions between two servers work, as a connection needs.
+    pub(super) fn has_route(&self, first: usize, second: usize) -> bool {
+        let state = self.state.lock();
+        state.find_partition(first, second).or(state.find_partition(second, first)).is_none()
+    }
+
+    /// Returns the process that has the address `index`, unless it has crashed.
+    pub(super) fn find_listener(&self, index: usize) -> Option<(ProcessId, Node)> {
+        let listener = self.state.lock().listeners.get(&index).cloned();
+        listener.filter(|(process, _)| !self.simulator.has_crashed(*process))
+    }
+
     async fn transmit(&self, sender: usize, receiver: usize) -> Result<(), TransportError> {
         let (random, faults) = (self.simulator.random(), self.state.lock().faults);
         let max_delay_ms = if random.sample_bool(faults.delay) { 5000 } else { 3 };
         sleep(random.sample_duration(1..=max_delay_ms)).await;
-        let partition = self.state.lock().partitions.get(&(sender, receiver)).copied();
+        let partition = self.state.lock().find_partition(sender, receiver);
         match partition {
             Some(Partition::Refusing) => Err(TransportError::Refused),
             None if !random.sample_bool(faults.loss) => Ok(()),
@@ -101,9 +129,7 @@ impl Network {
     }
 
     fn deliver(&self, receiver: usize, request: Bytes) -> Option<oneshot::Receiver<Bytes>> {
-        let listener = self.state.lock().listeners.get(&receiver).cloned();
-        let (process, node) =
-            listener.filter(|(process, _)| !self.simulator.has_crashed(*process))?;
+        let (process, node) = self.find_listener(receiver)?;
         let (mut sender, response) = oneshot::channel();
         // An HTTP server drops the handler when it notices that the client has gone.
         let is_cancellable = self.simulator.random().sample_bool(0.5);

@@ -46,6 +46,11 @@ impl Random {
         Duration::from_millis((low * (high / low).powf(exponent)) as u64)
     }
 
+    /// Returns an exponentially distributed number whose mean is 1.
+    pub fn sample_exponential(&self) -> f64 {
+        -(1.0 - self.0.lock().random::<f64>()).ln()
+    }
+
     pub(super) fn sample_latency(&self, latency: Latency) -> Duration {
         latency.sample_duration(&mut *self.0.lock())
     }

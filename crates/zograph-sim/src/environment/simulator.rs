@@ -11,8 +11,9 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use zograph_store::{Host, Runtime, SeededHost};
 
+use super::cpu::ThreadPool;
 use super::executor::{Executor, ProcessState};
-use super::{ProcessId, Random};
+use super::{ProcessId, Random, Work};
 
 /// A run that lasts longer than this in virtual time is stuck.
 const RUN_TIMEOUT: Duration = Duration::from_secs(3 * 86_400);
@@ -31,7 +32,7 @@ pub struct Report {
 /// A handle to the current run. Cheap to clone.
 #[derive(Clone)]
 pub struct Simulator {
-    executor: Arc<Executor>,
+    pub(super) executor: Arc<Executor>,
     random: Random,
     report: Arc<Mutex<Report>>,
     clock_offsets_ms: Arc<Mutex<BTreeMap<ProcessId, i64>>>,
@@ -42,6 +43,8 @@ pub struct Simulator {
 struct ProcessHost {
     simulator: Simulator,
     process: ProcessId,
+    /// `None` stands for the pool of the calling task.
+    pool: Option<ThreadPool>,
 }
 
 /// Runs `scenario` in virtual time. The report depends only on `seed` and the code.
@@ -119,13 +122,34 @@ impl Simulator {
         future: impl Future<Output = T> + Send + 'static,
     ) -> oneshot::Receiver<T> {
         let (sender, receiver) = oneshot::channel();
-        self.executor.spawn(process, Box::pin(async move { drop(sender.send(future.await)) }));
+        let task = async move { drop(sender.send(future.await)) };
+        self.spawn_in_pool(process, ThreadPool::Requests, task);
         receiver
+    }
+
+    pub(super) fn spawn_in_pool(
+        &self,
+        process: ProcessId,
+        pool: ThreadPool,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        self.executor.spawn(process, Some(pool), Box::pin(task));
+    }
+
+    /// Occupies the calling task's thread for as long as `work` on `byte_count` bytes takes. It has
+    /// no effect in a process without [`Hardware`](super::Hardware).
+    pub fn charge_work(&self, work: Work, byte_count: usize) {
+        self.executor.charge_time(work.compute_cost(byte_count));
+    }
+
+    /// Returns the CPU time that `process` has used.
+    pub fn get_cpu_time(&self, process: ProcessId) -> Duration {
+        self.executor.get_cpu_time(process)
     }
 
     /// Runs `future` outside every server.
     pub fn spawn_detached(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.executor.spawn(ProcessId::ENVIRONMENT, Box::pin(future));
+        self.spawn_in_pool(ProcessId::ENVIRONMENT, ThreadPool::Requests, future);
     }
 
     /// Stops `process` for good, before any of its tasks runs again.
@@ -165,13 +189,17 @@ impl Simulator {
 
     pub(super) fn create_process(&self) -> (ProcessId, Runtime) {
         let process = self.executor.create_process();
-        (process, Runtime::new(Arc::new(ProcessHost { simulator: self.clone(), process })))
+        (process, self.create_runtime(process, None))
+    }
+
+    pub(super) fn create_runtime(&self, process: ProcessId, pool: Option<ThreadPool>) -> Runtime {
+        Runtime::new(Arc::new(ProcessHost { simulator: self.clone(), process, pool }))
     }
 }
 
 impl Host for ProcessHost {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.simulator.executor.spawn(self.process, task);
+        self.simulator.executor.spawn(self.process, self.pool, task);
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {

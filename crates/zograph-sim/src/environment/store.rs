@@ -20,7 +20,8 @@ use zograph_store::{
 };
 
 use super::audit::Audit;
-use super::{ProcessId, Simulator};
+use super::metering::MeteredBackend;
+use super::{Hardware, ProcessId, Simulator};
 
 /// The kind of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,13 +150,20 @@ impl SimulatedStore {
         process: ProcessId,
         runtime: Runtime,
         samples_clock: bool,
+        hardware: Option<Hardware>,
     ) -> Store {
         let client = Arc::new(StoreClient {
             store: self.clone(),
             process,
             is_starting: AtomicBool::new(true),
         });
-        let store = Store::new(client.clone(), runtime);
+        let mut backend: Arc<dyn Backend> = client.clone();
+        if let Some(hardware) = hardware {
+            let (simulator, runtime) = (self.simulator.clone(), runtime.clone());
+            let link = hardware.store_bytes_per_s.map(Into::into);
+            backend = Arc::new(MeteredBackend { backend, simulator, runtime, link });
+        }
+        let store = Store::new(backend, runtime);
         if samples_clock && !matches!(store.read_clock_ms().now_or_never(), Some(Ok(_))) {
             self.simulator.report_violation("cannot read the store's clock at the start".into());
         }

@@ -8,7 +8,7 @@ use zograph::maintenance::{BackupOptions, CollectRequest, SetRetentionRequest, V
 use zograph::{Database, ErrorCode, LogRequest, MAIN_BRANCH, NodeOptions, Result, Store};
 use zograph_store::Object;
 
-use super::{BRANCHES, Change, Request, Session};
+use super::{Change, Request, Session};
 use crate::environment::StoreFault;
 
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -29,7 +29,10 @@ impl Session {
             (request.process == process && random.sample_bool(fault_probability))
                 .then(|| random.choose_item(&StoreFault::TRANSIENT))
         });
-        let start_versions = BRANCHES.map(|branch| (branch, cluster.store.get_version(branch)));
+        let branches = self.options.branches;
+        let start_versions = Vec::from_iter(
+            branches.iter().map(|&branch| (branch, cluster.store.get_version(branch))),
+        );
         let destination = cluster.connect_backup_store(&server);
         let backup = server.call(|database| async move {
             database.node().back_up(destination, BackupOptions::default()).await
@@ -56,7 +59,7 @@ impl Session {
         }
         let reader = cluster.start_backup_reader();
         let expected = min_versions.clone();
-        match reader.call(|database| check_copy(database, expected)).await {
+        match reader.call(|database| check_copy(database, branches, expected)).await {
             Ok(Ok(Ok(versions))) => *min_versions = versions,
             outcome => return simulator.report_violation(format!("the copy gives {outcome:?}")),
         }
@@ -129,11 +132,12 @@ async fn promote_copy(reader: Database, objects: BTreeMap<String, Object>) -> Re
 /// Returns the versions of the copy, or the promise that it breaks.
 async fn check_copy(
     database: Database,
+    branches: &'static [&'static str],
     min_versions: CopiedVersions,
 ) -> Result<Result<CopiedVersions, String>> {
     database.has_main().await?;
     let mut versions = CopiedVersions::new();
-    for branch in BRANCHES {
+    for &branch in branches {
         let stored = database.node().get_branch(branch)?.read_head().await?;
         versions.insert(branch, stored.map_or(0, |stored| stored.head.state.version));
     }
@@ -144,7 +148,7 @@ async fn check_copy(
     if let Some(problem) = database.verify(request).await?.problems.pop() {
         return Ok(Err(problem));
     }
-    for branch in database.node().list_branches(None, BRANCHES.len()).await? {
+    for branch in database.node().list_branches(None, branches.len()).await? {
         let request = LogRequest { branch: branch.name, ..LogRequest::default() };
         for commit in database.get_log(request).await?.commits {
             if let Some((source, version)) = commit.source.as_deref().zip(commit.source_version)

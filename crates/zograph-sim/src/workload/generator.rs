@@ -3,7 +3,9 @@
 use zograph::branches::OnConflict;
 use zograph::load::LoadMode;
 
-use super::{BRANCHES, Change, Guard, Query, Session, Statement, Step, Table, Update};
+use super::{
+    BRANCHES, CHAIN_BRANCHES, Change, Guard, Query, Session, Statement, Step, Table, Update,
+};
 
 /// The names of the columns that schema changes add, drop and rename.
 const ADDED_COLUMNS: [&str; 2] = ["score", "rank"];
@@ -45,6 +47,8 @@ pub enum Action {
 pub struct WorkloadOptions {
     /// The relative frequency of each action.
     pub actions: Vec<(Action, u32)>,
+    /// The branch names, `main` first. With [`CHAIN_BRANCHES`], most forks extend one chain.
+    pub branches: &'static [&'static str],
     /// The number of distinct accounts: the fewer, the more conflicts.
     pub key_count: u64,
     /// The number of rows in the large table.
@@ -66,6 +70,7 @@ impl Default for WorkloadOptions {
     fn default() -> Self {
         Self {
             actions: vec![(Action::Commit, 1)],
+            branches: &BRANCHES,
             key_count: 8,
             filler_count: 0,
             merge_pairs: Vec::new(),
@@ -84,7 +89,7 @@ impl Session {
 
     /// Chooses among the branches that have ever existed.
     pub(super) fn choose_branch(&self) -> &'static str {
-        let branch = self.random().choose_item(&BRANCHES);
+        let branch = self.random().choose_item(self.options.branches);
         if self.cluster.store.get_version(branch) > 0 { branch } else { BRANCHES[0] }
     }
 
@@ -101,7 +106,12 @@ impl Session {
         let random = self.random();
         let [main, fork, second_fork] = BRANCHES;
         let on_conflict = self.choose_conflict_resolution();
+        let has_chain = self.options.branches == CHAIN_BRANCHES;
         match action {
+            Action::Fork if has_chain => self.generate_chain_fork(),
+            Action::Delete if has_chain => {
+                (random.choose_item(&CHAIN_BRANCHES[1..]), Change::Delete)
+            }
             // A source version must be published before the call, or its absence proves nothing.
             Action::Fork | Action::Merge if self.cluster.store.get_version(fork) == 0 => {
                 (fork, Change::Fork { source: main, version: self.choose_version(main) })

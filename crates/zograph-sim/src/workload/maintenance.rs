@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use zograph::maintenance::{CollectRequest, CompactRequest, CreatePinRequest, SetRetentionRequest};
 use zograph::{Database, ErrorCode, MAIN_BRANCH};
 
-use super::{Action, BRANCHES, Request, Response, Session};
+use super::{Action, Request, Response, Session};
 use crate::environment::Server;
 
 const DAY_S: u64 = 86_400;
@@ -60,7 +60,9 @@ impl Session {
             return;
         }
         let (store, simulator) = (&self.cluster.store, &self.cluster.simulator);
-        let list_min_versions = || BRANCHES.map(|branch| store.get_min_version(branch));
+        let list_min_versions = || {
+            Vec::from_iter(self.options.branches.iter().map(|branch| store.get_min_version(branch)))
+        };
         if self.set_retention(&self.cluster.choose_server(), Some(DAY_S / 2)).await {
             let expected = list_min_versions();
             sleep(Duration::from_secs(self.random().choose_item(&[2, 20]))).await;

@@ -1,6 +1,7 @@
 //! Clients, and the history of their calls.
 
 mod backup;
+mod chain;
 mod change;
 mod client;
 mod generator;
@@ -11,6 +12,7 @@ mod rows;
 mod session;
 mod step;
 
+pub use chain::CHAIN_BRANCHES;
 pub use change::{Change, Guard};
 pub use client::run_client;
 pub use generator::{Action, WorkloadOptions};
@@ -20,5 +22,5 @@ pub use rows::{Rows, Values};
 pub use session::Session;
 pub use step::{Step, Table};
 
-/// The branch names of a run: `main`, a fork of it, and a fork of either.
+/// The branch names of most runs: `main`, a fork of it, and a fork of either.
 pub const BRANCHES: [&str; 3] = [zograph::MAIN_BRANCH, "fork", "fork/fork"];

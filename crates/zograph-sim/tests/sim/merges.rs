@@ -260,3 +260,30 @@ fn table_that_one_merge_base_replaced_and_another_changed_conflicts_with_its_dro
         });
     }
 }
+
+#[test]
+fn tables_that_two_merge_bases_added_under_one_name_are_dropped_separately() {
+    run_scenario(1, create_options(2), |session| async move {
+        let write_note = |label| Step::WriteRow { table: Table::Note, id: -1, label: Some(label) };
+        let replace_notes =
+            |label| create_commit([Step::DropNotes, Step::CreateNotes, write_note(label)]);
+        let merge = |source, version, on_conflict| Change::Merge { source, version, on_conflict };
+        for (branch, change) in [
+            (FORK, Change::Fork { source: MAIN, version: 2 }),
+            (MAIN, create_commit([Step::CreateNotes, write_note(1)])),
+            (FORK, create_commit([Step::CreateNotes, write_note(2)])),
+            (MAIN, replace_notes(3)),
+            (FORK, replace_notes(4)),
+            // Each side gets the table that the other has dropped, and only `main` changes it.
+            (MAIN, merge(FORK, 2, OnConflict::Target)),
+            (FORK, merge(MAIN, 3, OnConflict::Source)),
+        ] {
+            commit_change(&session, branch, change).await;
+        }
+        assert_eq!(merge_fork(&session, OnConflict::Fail).await, Some(ErrorCode::Conflict));
+        assert_eq!(merge_fork(&session, OnConflict::Source).await, None);
+        let query = Query::Select { table: Table::Note, column: "label", min: -1000 };
+        let outcome = session.run_query(&session.cluster.get_server(0), MAIN, None, query).await;
+        assert_eq!(get_error_code(outcome), Some(ErrorCode::InvalidRequest));
+    });
+}

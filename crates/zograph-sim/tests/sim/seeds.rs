@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use zograph_commit::Counter;
+use zograph_sim::Topology::{Chain, Flat};
 use zograph_sim::{run_seed, run_seeds};
 
 const SEED_COUNT: u64 = 300;
+const CHAIN_SEED_COUNT: u64 = 40;
 
 /// Every rare path must run within this many seeds.
 const COVERAGE_SEED_COUNT: u64 = 200;
@@ -20,7 +22,7 @@ const REGRESSION_SEEDS: [u64; 2] = [
 #[test]
 fn every_promise_holds_and_every_rare_path_runs() {
     let [summary, _] = [0..COVERAGE_SEED_COUNT, COVERAGE_SEED_COUNT..SEED_COUNT].map(|seeds| {
-        let summary = run_seeds(seeds, 2, |_, _| {});
+        let summary = run_seeds(seeds, Flat, 2, |_, _| {});
         assert_eq!(summary.failures, BTreeMap::new(), "run `zograph-sim --seed SEED --log debug`");
         summary
     });
@@ -92,17 +94,36 @@ fn every_promise_holds_and_every_rare_path_runs() {
     assert_eq!(missing, [""; 0]);
 }
 
+#[test]
+fn every_promise_holds_on_chains_of_forks() {
+    let summary = run_seeds(0..CHAIN_SEED_COUNT, Chain, 2, |_, _| {});
+    let advice = "run `zograph-sim --topology chain --seed SEED --log debug`";
+    assert_eq!(summary.failures, BTreeMap::new(), "{advice}");
+    let mut missing = vec![
+        "model/fork_at_depth_8",
+        "model/merge_from_depth_8",
+        "model/merge_into_depth_8",
+        "model/recreated_name",
+        "model/recreated_name_from_descendant",
+        "model/criss_cross_merge",
+        "job/Collect/deleted_files",
+        "job/Backup/Ok",
+    ];
+    missing.retain(|&event| !summary.event_counts.contains_key(event));
+    assert_eq!(missing, [""; 0]);
+}
+
 /// A change of the schedule can move a seed off its fault, so each also has a scripted scenario.
 #[test]
 fn seeds_that_found_a_fault_pass() {
     for seed in REGRESSION_SEEDS {
-        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+        assert_eq!(run_seed(seed, Flat).violations, [""; 0], "seed {seed}");
     }
 }
 
 #[test]
 fn a_seed_reproduces_its_run_on_another_thread() {
-    let run_reports = || Vec::from_iter((0..40).map(run_seed));
+    let run_reports = || Vec::from_iter((0..40).map(|seed| run_seed(seed, Flat)));
     let other_thread = std::thread::spawn(run_reports);
     let reports = run_reports();
     for (seed, other) in other_thread.join().unwrap().into_iter().enumerate() {

@@ -28,6 +28,9 @@ old rows, which the committer could not make after a checkpoint.
 Building the filter reads the job's runs again, so it is deferred until a watched tree has changed. At first a deferred filter matched every key, and a load
 that had seen no commit yet delayed all writers. The committer now refuses such a plan at once.
 
+The shared scan finds rows that a replacement has removed, with the version 0, where an update used to start over. The update stored that 0 as the row's
+last change, so `unchanged_since` held for a deleted row. The serial fuzzer found that; the update now stores the upper bound.
+
 ## Progress
 
 | Option | Verdict |

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -53,6 +54,7 @@ enum JobKind {
 #[derive(Default)]
 struct SlowEvaluator {
     delay_started: Notify,
+    skips_delay: AtomicBool,
 }
 
 #[async_trait]
@@ -60,7 +62,10 @@ impl Evaluator for SlowEvaluator {
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
         let result = PayloadEvaluator.evaluate(payload, transaction).await;
         let has_job = !transaction.snapshot().get_control().jobs.is_empty();
-        if has_job && transaction.list_bulk_edits().next().is_some() {
+        if has_job
+            && !self.skips_delay.load(Relaxed)
+            && transaction.list_bulk_edits().next().is_some()
+        {
             self.delay_started.notify_one();
             sleep(EVALUATION_DELAY).await;
         }
@@ -292,4 +297,21 @@ async fn a_merge_counts_the_second_endpoint_that_a_dropped_edge_loses_meanwhile(
     let (response, ()) = tokio::join!(biased; merge("main"), delete_endpoint);
     let counts = [response, merge("serial").await].map(|it| it.unwrap().resolved_conflict_count);
     assert_eq!(counts, [3, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_a_load_removes_during_an_update_has_changed_for_guards() {
+    let (harness, evaluator) = create_database().await;
+    let version = harness.commit("main", json!([upsert("Item", json!({"id": 1}))])).await;
+    let replace_rows = async {
+        evaluator.delay_started.notified().await;
+        evaluator.skips_delay.store(true, Relaxed);
+        run_job(&harness, JobKind::Load("Item", "id\n2\n", LoadMode::Replace)).await
+    };
+    let update = run_job(&harness, JobKind::Statement("MATCH (i:Item) SET i.size = 1"));
+    let (update_version, load_version) = tokio::try_join!(biased; update, replace_rows).unwrap();
+    assert!(update_version > load_version);
+    let guard = json!({"table": "Item", "key": {"id": 1}, "unchanged_since": version});
+    let request = parse(json!({"preconditions": [guard], "mutations": []}));
+    assert_error(harness.database.commit(request).await, zograph::ErrorCode::Conflict, "changed");
 }

@@ -99,7 +99,11 @@ impl PreparedUpdate {
         for (step, table) in self.list_steps(&schema) {
             let layers = self.list_layers(table.get_primary_tree());
             let mut scanner = changes.scan_tree(graph.transaction(), table.get_primary_tree())?;
-            while let Some(rows) = scanner.read_page(graph.transaction()).await? {
+            while let Some(mut rows) = scanner.read_page(graph.transaction()).await? {
+                // Guards read the version of a rewritten row, so an unknown one needs its upper bound.
+                for row in rows.iter_mut().filter(|row| row.version == 0) {
+                    row.version = changes.latest.get_purged_version(table.get_primary_tree());
+                }
                 let byte_count: usize = rows.iter().map(measure_entry).sum();
                 let _memory = graph.transaction().hold_memory(4 * byte_count)?;
                 for batch in split_changes(&rows, &layers, tables).await? {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::run_hedged;
 
@@ -16,7 +17,7 @@ use crate::format::{Extent, FileSlice};
 const HEDGE_DELAY_IN_GETS: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// After this many hedge delays, reading the store counts as a retry, which the budget prefers.
-const RETRY_DELAY_IN_HEDGES: u32 = 4;
+pub(super) const RETRY_DELAY_IN_HEDGES: u32 = 4;
 /// As long as the store's own timeout, so that a slow store does not make the owners look failed.
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 /// A larger response uses another connection than lookups do.
@@ -62,7 +63,8 @@ impl SharedCache {
         };
         let fall_back = || {
             self.state.counters.fallbacks.fetch_add(1, Relaxed);
-            Box::pin(read_store())
+            // A fallback that succeeds pays for the next, even if no owner answers.
+            Box::pin(read_store().inspect_ok(|_| self.state.budget.record_success()))
         };
         let attempt = |member: Option<&'a Arc<Peer>>| async move {
             let Some(peer) = member else { return Ok(fall_back().await) };

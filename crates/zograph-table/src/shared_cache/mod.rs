@@ -18,6 +18,7 @@ mod transfer;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use zograph_cluster::{CacheGroup, Cluster, Priority, Service};
 use zograph_store::RetryBudget;
@@ -26,7 +27,7 @@ pub(crate) use self::chunk::Chunk;
 use self::excerpt::{LookupKeys, QueuedLookups};
 use self::fill_window::FillWindow;
 use self::frequency::FrequencyTable;
-use self::owner::ReadExtent;
+use self::owner::{LoadProgress, ReadExtent};
 use self::transfer::{INITIAL_HANDOVER_CREDIT, ReadChunk, StoreChunk};
 use crate::memory::get_read_priority;
 use crate::{TableOptions, TableStore};
@@ -64,6 +65,7 @@ pub(crate) struct SharedCacheState {
     /// The recent misses of the chunks that this process owns.
     chunk_misses: FrequencyTable,
     fill_window: FillWindow,
+    load_progress: Mutex<LoadProgress>,
     queued_lookups: QueuedLookups,
     /// While it is positive, the previous owner of a chunk is asked before the store.
     handover_credit: AtomicI64,
@@ -98,6 +100,7 @@ impl TableStore {
                 extent_misses: FrequencyTable::new(capacity_bytes, block_bytes as u64),
                 chunk_misses: FrequencyTable::new(capacity_bytes, chunk_bytes),
                 fill_window: FillWindow::default(),
+                load_progress: Mutex::default(),
                 queued_lookups: QueuedLookups::default(),
                 handover_credit: AtomicI64::new(INITIAL_HANDOVER_CREDIT),
                 is_exiting: AtomicBool::new(false),

@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use zograph_cluster::Service;
 
+use super::caller::RETRY_DELAY_IN_HEDGES;
 use super::fill_window::FillPermit;
 use super::{Chunk, SharedCache};
 use crate::cache::{Cacheable, ItemKey, Load};
@@ -50,6 +52,26 @@ impl Cacheable for StoredBytes {
     }
 }
 
+/// Shows whether the store answers this owner.
+#[derive(Default)]
+pub(super) struct LoadProgress {
+    running_count: usize,
+    /// Since when loads have been running without any ending.
+    waiting_since: Option<Instant>,
+}
+
+impl LoadProgress {
+    fn record_start(&mut self) {
+        self.running_count += 1;
+        self.waiting_since.get_or_insert_with(Instant::now);
+    }
+
+    fn record_end(&mut self) {
+        self.running_count -= 1;
+        self.waiting_since = (self.running_count > 0).then(Instant::now);
+    }
+}
+
 impl SharedCache {
     pub(super) async fn answer_read_extent(
         self,
@@ -71,6 +93,8 @@ impl SharedCache {
         let part = Chunk::new(file, range);
         let find_load = |it: Chunk| Some((it, cache.find_load(&ItemKey::Stored(it))?));
         let (loaded, load) = match find_load(target.chunk).or_else(|| find_load(part)) {
+            // The caller may have a route to the store, and if not, it need not add a second get.
+            None | Some((_, Load::Pending(_))) if self.has_stalled_loads() => return None,
             Some(found) => {
                 self.state.counters.hits.fetch_add(1, Relaxed);
                 found
@@ -89,6 +113,12 @@ impl SharedCache {
         slice.narrow_to(part.get_range())
     }
 
+    fn has_stalled_loads(&self) -> bool {
+        let waiting_since = self.state.load_progress.lock().waiting_since;
+        waiting_since
+            .is_some_and(|it| it.elapsed() > self.compute_hedge_delay() * RETRY_DELAY_IN_HEDGES)
+    }
+
     /// Starts to load the chunk of `target` or only its `part`, and returns which.
     fn start_load(
         &self,
@@ -102,10 +132,12 @@ impl SharedCache {
         let (load, promise) = self.tables.0.cache.claim_item(ItemKey::Stored(loaded));
         if let Some(promise) = promise {
             let cache = self.clone();
+            self.state.load_progress.lock().record_start();
             let task = async move {
                 let is_whole_chunk = loaded == target.chunk;
                 let result = cache.fetch_bytes(loaded, is_whole_chunk && target.is_owner, extents);
                 promise.complete(result.await.map(|bytes| StoredBytes { bytes, is_whole_chunk }));
+                cache.state.load_progress.lock().record_end();
                 drop(reservation);
                 if let Some(permit) = permit {
                     permit.release_when_due().await;

@@ -21,12 +21,13 @@ pub(crate) const NAMER: FileNamer = FileNamer { owner: OwnerId([7; 16]), sequenc
 pub(crate) const READ_LATENCY: Duration = Duration::from_millis(10);
 pub(crate) const LARGE_CACHE_BYTES: u64 = 256 << 20;
 
-/// Delays and counts ranged reads, and fails puts on request.
+/// Delays and counts ranged reads, and stalls them or fails puts on request.
 pub(crate) struct TestBackend {
     objects: MemoryBackend,
     pub read_count: AtomicU64,
     pub put_count: AtomicU64,
     pub refuses_puts: AtomicBool,
+    pub stalls_reads: AtomicBool,
 }
 
 #[async_trait]
@@ -37,6 +38,9 @@ impl Backend for TestBackend {
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         self.read_count.fetch_add(1, SeqCst);
+        if self.stalls_reads.load(SeqCst) {
+            return std::future::pending().await;
+        }
         tokio::time::sleep(READ_LATENCY).await;
         self.objects.get_range(key, range).await
     }
@@ -79,6 +83,7 @@ impl Fixture {
             read_count: AtomicU64::new(0),
             put_count: AtomicU64::new(0),
             refuses_puts: AtomicBool::new(false),
+            stalls_reads: AtomicBool::new(false),
         });
         Self { store: Store::new(backend.clone(), Runtime::seeded(1)), backend, options }
     }

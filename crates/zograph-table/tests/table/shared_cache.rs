@@ -1,6 +1,7 @@
 //! Several table stores that share their caches, with faulty peers and disagreeing member lists.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -286,4 +287,27 @@ async fn full_caches_fetch_blocks_instead_of_chunks() {
     }
     let byte_count = fleet.fixture.store.get_statistics().get.byte_count;
     assert!(byte_count < 1000 * 4096 / 4, "{byte_count} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_without_a_route_to_the_store_delay_only_the_first_misses() {
+    let mut fleet = Fleet::start(1, CACHE_BYTES).await;
+    let entries = create_entries(0..60_000);
+    let layers = [Layer::Run(fleet.fixture.write_run(&entries).await)];
+    let stalled = Fixture::new(fleet.fixture.options);
+    stalled.backend.stalls_reads.store(true, SeqCst);
+    for _ in 0..3 {
+        fleet.add_server(stalled.open_tables(CACHE_BYTES), PEER_PROTOCOL).await;
+    }
+    fleet.refresh_lists().await;
+    let (tables, layers, entries) = (&fleet.servers[0].tables, &layers, &entries);
+    let time_lookup = |index: usize| async move {
+        sleep(Duration::from_millis(3 * index as u64)).await;
+        let (start, entry) = (Instant::now(), &entries[index * 50]);
+        assert_eq!(tables.get(layers, &entry.key, 0).await.unwrap().unwrap().value, entry.value);
+        start.elapsed().as_millis()
+    };
+    let durations_ms = join_all((0..1200).map(time_lookup)).await;
+    let [max_ms, later_max_ms] = [0, 300].map(|start| *durations_ms[start..].iter().max().unwrap());
+    assert!(max_ms < 1000 && later_max_ms < 100, "{max_ms} ms, then {later_max_ms} ms");
 }

@@ -31,3 +31,9 @@ The first plan was the second option. Renewals were dropped because their absenc
 - **Ranks.** Weighted rendezvous hashing needs a logarithm for each member. Since `-ln(1 - x) >= x`, a member whose linear cost exceeds the best so far
   is skipped, which leaves about `ln(n)` logarithms in a pass.
 - **Groups** have at most 512 members. With 64, a group of 256 MiB caches would hold a third of a graph of 38 GB.
+
+## Measurements
+
+One run on six busy cores with the `s3` profile. 200 servers that started within 4.5 s were all listed a second later, after 484 swaps and 1,621 gets of the list.
+After all were killed and 20 others started, the dead entries disappeared in 55 s. When 18 servers exited together, 11 could not leave the list within their timeout of 1 s,
+and stayed in it as failed members. `zograph members` took 0.14 s for 400 servers.

@@ -42,3 +42,23 @@ empty caches, has 10 s of warm-up and 20 s of measurement, and resends a request
 - 60 aggregations a second are enough to delay every other query by seconds. On 10 M rows and four busy cores, their p99 was 4.6 to 21 s while lookups had 0.15 to 0.42 s.
 - The feed falls behind with few subscribers too. Four of them, with about the full graph's ratio of data to cache, lagged by 6 to 9 s (p50) within 9 s at 100 commits/s,
   with no overdue response. The probable cause is that each subscriber's server reads the previous value of every changed row from cold blocks.
+
+## Each change at full size
+
+The same machine size and method, with 2,000 reads/s beside the commits. No answer was wrong. [`docs/performance.md`](../docs/performance.md) has the latest figures.
+
+| Commits per second | 7664467 | `7d774142`: the shared cache | `da14c072`: replicas also make the cold reads; single runs |
+|---|---|---|---|
+| 100 small | | 107 / 183, 106 / 187, 108 / 179; read p99 1,022 to 1,035 | 3,170 / 12,700* |
+| 1,000 small | 413*, 490 and 449 a second land | 125 / 257, 110 / 180, 109 / 195; 4,007 / inf* under `perf`; 136 / 1,331 in three zones under `perf` | 109 / 186; 253 / 4,212* |
+| Their committer's cores; block gets per commit | 1.8; 10 to 11 | 1.5 to 1.7; 0.06 | 0.8; 0.04 to 0.06 |
+| 1,000 indexer | See above | 142 / 4,126, 141 / 3,191, 127 / 1,470, with refusals for 15 to 20 s | 108 / 180, with refusals for 10 s; 155 / 1,125* |
+| 3,000 small | | 1,024 to 1,044 a second land | 2,484* a second land. Without reads 120 / 198 |
+
+\* The host delayed the machine's CPUs for 100 to 220 s in total during that round. Each time, these were the first minutes after the import. They are disturbed
+runs, but they show that a shortage of CPU sustains itself: refused reads were resent 300,000 to 520,000 times in 30 s.
+
+With the shared cache alone, the committer's profile was flat: 22 to 28% in the kernel, 12% in the allocator, 9 to 12% in the table crate and 4% in the commit crate.
+At `da14c072` the most frequent refusal of every run with reads was that of the limit on reads, although no follower used over 0.4 cores in the undisturbed runs.
+One run of 2,000 queries/s without aggregations had lookups of 27 / 85 and traversals of 28 / 95. One run of 40,000 commits/s through 16 servers on 1 M rows
+landed 32,708 a second at 318 / 2,380, with 7.7 cores in the committer.

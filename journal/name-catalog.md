@@ -50,6 +50,8 @@ The fourth row also has the concurrent release of pins. What still differs from 
 
 - A fork on a quiet `main` now takes a second intent and swap there, because its activation follows its pin by one put. A deletion takes one too. In a test with frequent
   checkpoints that doubled the segments of `main`, and `verify` now reads the intents and the runs of a segment concurrently.
+- A fork is about 20 ms slower. In three alternating runs of 40 forks in sequence on the `s3` profile, the medians were 287, 288 and 294 ms, against 266, 272 and 275 for 0.2.0; the
+  slowest forks took 414 and 424 ms. That compares a dev build with a release build. A fork of `main` could put its activation into the record of its pin, which would also save the second swap.
 - `main` is swept last, since the updates of the catalog leave duplicate intents.
 - Collecting a name costs about 110 requests, and runs at 40 names a second: a checkpoint, an expiry, the release of a pin and the deletion of segments are separate requests, in up to three epochs. One
   request that does all of these for a deleted branch is the next step.

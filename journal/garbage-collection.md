@@ -108,3 +108,15 @@ fork, no test paused a pin, and the exported table fitted into one read-ahead.
 - Verification first looked up each edge's endpoints. The keys ascend, so all concurrent lookups waited
   for the same block: 48 M rows were unfinished after 303 s, with 88 s of CPU. A merge join checks 9.6 M rows
   in 17 s (dev build); the larger run was not repeated.
+
+## The pins of merged branches
+
+`main` holds a pin on every branch that it has merged, and the collector examined and released a holder's pins one at a time: 5 a second.
+It now handles 256 at once across all holders, and lists no pinned file for a holder that reaches no file of another branch. In virtual
+time, collecting 100 merged branches takes 2.0 s; with the pins one at a time it takes 13.8 s.
+
+On `s3`, with a development build on three shared cores, releasing `main`'s pins on 1,000 branches took 3 s. The three collections that
+remove those branches still took 43 s together, which is 23 branches a second against a goal of 300. They make about 150 requests for each
+branch: 69 gets, 42 puts and 41 listings. Each of the steps that expire, release and sweep sends its own requests to a committer of
+the dead name, which probably explains the puts and the listings. The next step is one swap that retires a deleted name whose last version has expired, and
+an inventory that does not open a root whose only pin is held by an expired commit.

@@ -23,6 +23,19 @@ the next layer has that branch's source.
 Criss-cross merges never reach that equality. They scan once for each base, and keep only the missing rows and one candidate in memory.
 The missing rows are reserved in the request's working set. A checked deletion now looks up single rows of the other branches.
 
+## Measurements
+
+Development build, three shared cores, one run each.
+
+| | Before | After |
+|---|---|---|
+| Bytes that a cold process reads for a diff, two merges and a checked deletion, after 3,000 names of 192 bytes | 513 KB, with only the early end of the scan removed | 175 KB |
+| CPU of a one-row merge into `main` on eight servers, at first and after 15,000 names; mean of 12 | | 5 and 4 ms |
+| Peak of a server that runs 32 merges at once, at the same points | | 47 and 48 MiB |
+
+A second run had 3 ms at first and 6 ms after 50,000 names, with peaks of 48 and 49 MiB. CPU time has a resolution of 10 ms for each sample and
+includes background work, so these runs cannot show a ratio below 2. A million names have not been measured.
+
 ## What remains
 
 - A fork whose inherited layers were rewritten (`--include-inherited`, or a chain deep enough to exceed 32 layers) has one large layer, and

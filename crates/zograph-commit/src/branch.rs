@@ -11,6 +11,7 @@ use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
 use crate::followers::{BranchRoles, Followers};
+use crate::fork_points::ForkPointCache;
 use crate::format::{
     Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE,
     WriteRecord,
@@ -48,6 +49,7 @@ pub(crate) struct Components {
     pub(crate) router: Arc<Router>,
     pub(crate) followers: Arc<Followers>,
     pub(crate) reader: Arc<Reader>,
+    pub(crate) fork_points: ForkPointCache,
 }
 
 /// A handle to one branch name. Cheap to clone. Dropping a call's future is safe, though a write
@@ -66,7 +68,10 @@ impl Branch {
         let followers = Followers::new(heads.clone(), peers.clone(), view.clone(), router.clone());
         let reader =
             Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone(), followers.clone());
-        Self(Arc::new(Components { scope, heads, peers, log, view, router, followers, reader }))
+        let fork_points = ForkPointCache::default();
+        let components =
+            Components { scope, heads, peers, log, view, router, followers, reader, fork_points };
+        Self(Arc::new(components))
     }
 
     /// The name of the branch.
@@ -244,12 +249,10 @@ impl Branch {
         Ok(FileNamer { owner: self.name().owner(), sequence })
     }
 
-    /// Like [`create_namer`](Self::create_namer), and faster if the name has never been used.
+    /// Reads the head for a later request, in one round trip if the name has never been used.
     #[boxed_future]
-    pub async fn create_first_namer(&self) -> Result<FileNamer> {
-        let sequence =
-            self.0.heads.read_unused_head().await?.map_or(0, |it| it.head.get_file_sequence());
-        Ok(FileNamer { owner: self.name().owner(), sequence })
+    pub async fn prefetch_unused_head(&self) -> Result<()> {
+        self.0.heads.read_unused_head().await.map(drop)
     }
 
     /// Whether the branch exists and retains `version`, or the latest, in the newest head that this
@@ -311,7 +314,7 @@ impl Branch {
         self.submit(Request::Maintenance(operation)).await.map(drop)
     }
 
-    fn check_live(&self, snapshot: Snapshot) -> Result<Snapshot> {
+    pub(crate) fn check_live(&self, snapshot: Snapshot) -> Result<Snapshot> {
         if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
     }
 
@@ -484,11 +487,6 @@ impl Branch {
     /// branch has become busy, so that the caller can forward it instead of loading the branch.
     pub async fn run_unless_busy<T>(&self, read: impl Future<Output = T>) -> Option<T> {
         self.0.reader.run_unless_busy(read).await
-    }
-
-    /// Waits until a fork of this branch would not delay its commits, or returns `Throttled`.
-    pub async fn wait_for_fork_admission(&self) -> Result<()> {
-        self.0.view.wait_for_fork_admission().await
     }
 
     /// Returns the present committer and its followers.

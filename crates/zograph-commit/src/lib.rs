@@ -16,6 +16,7 @@
 //! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
 //! | `operations` | The kinds of request, and how each is decided |
 //! | `heads` | The head tracker: reads and checks heads |
+//! | `fork_points` | A version as files that forks share |
 //! | `peer` | Calls other processes; the failure detector |
 //! | `log` | Fetches the log, and holds the latest state |
 //! | `upgrade` | Moves a database of an earlier format to this one |
@@ -25,7 +26,7 @@
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `members`, `name_catalog`, `listing` | The public handles |
-//! | `jobs`, `pins`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
 //! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -41,6 +42,8 @@ mod error;
 mod evaluator;
 mod flow;
 mod followers;
+mod fork_points;
+mod forks;
 pub mod format;
 mod heads;
 mod identity;
@@ -79,6 +82,7 @@ pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals}
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::{Evaluator, PrefetchMode};
 pub use followers::BranchRoles;
+pub use fork_points::ForkPoint;
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
     PinHolder, Receipt, Rewrite, compute_digest,

@@ -162,10 +162,9 @@ async fn answer_as_committer(
                 false => PeerResponse::Busy,
             }
         }
-        PeerRequest::AdmitFork => match coordinator.admit_fork(&committer) {
-            true => PeerResponse::Acknowledged,
-            false => PeerResponse::Busy,
-        },
+        PeerRequest::CreateForkPoint { min_position, keys } => {
+            PeerResponse::ForkPoint(branch.create_latest_fork_point(min_position, &keys).await?)
+        }
         PeerRequest::Announce { bytes, etag } => {
             branch.0.heads.observe_head_object(bytes, etag, 0)?;
             PeerResponse::Acknowledged

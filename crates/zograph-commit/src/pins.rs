@@ -56,7 +56,7 @@ impl Branch {
         work: impl Fn(Snapshot) -> F,
     ) -> Result<(Pin, F::Output)> {
         let create = |pin: Pin, snapshot| {
-            let creation = self.submit(Request::Pin(PinOperation::Create(pin.clone())));
+            let creation = self.submit(Request::Pin(PinOperation::Create(pin.clone(), Vec::new())));
             let steps = futures::future::join(creation, work(snapshot));
             steps.map(|(result, output)| result.map(|_| (pin, output)))
         };
@@ -81,13 +81,8 @@ impl Branch {
             )?;
             let position = snapshot.position();
             let pin = Pin {
-                id: id.to_owned(),
-                nonce: self.runtime().generate_u64(),
-                version: snapshot.version(),
-                position,
-                created_at_ms: self.store().estimate_clock_ms(),
                 expires_at_ms,
-                holder: holder.clone(),
+                ..self.build_pin(id, snapshot.version(), position, holder.clone())
             };
             match create(pin, snapshot).await {
                 // The bounds passed the position, but a later one may still have the version.
@@ -96,6 +91,27 @@ impl Branch {
                         && previous_position.replace(position) != Some(position) => {}
                 result => return result,
             }
+        }
+    }
+
+    /// Returns a new pin that never expires.
+    pub(crate) fn build_pin(
+        &self,
+        id: &str,
+        version: u64,
+        position: u64,
+        holder: PinHolder,
+    ) -> Pin {
+        let (nonce, created_at_ms) =
+            (self.runtime().generate_u64(), self.store().estimate_clock_ms());
+        Pin {
+            id: id.to_owned(),
+            nonce,
+            version,
+            position,
+            created_at_ms,
+            expires_at_ms: None,
+            holder,
         }
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use quick_cache::{Weighter, sync::Cache};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
+use zograph_table::TreeId;
 
 use crate::{
     Identity, Schema, TableId, TableSchema, catalog_format_1,
@@ -42,6 +43,9 @@ pub(crate) fn encode_definition_key(table: TableId) -> Bytes {
 }
 
 impl Schema {
+    /// The tree and the key of the row that holds the schema.
+    pub const ROW_KEY: (TreeId, Bytes) = (CATALOG_TREE, Bytes::from_static(SCHEMA_KEY));
+
     /// Reads the schema, which joins the read set of `transaction`.
     pub async fn read(transaction: &Transaction) -> Result<Arc<Self>> {
         match transaction.convert_cached_value(CATALOG_TREE, SCHEMA_KEY, Self::find_decoded) {
@@ -59,7 +63,8 @@ impl Schema {
         Some(CACHE.get(&u128::from_le_bytes(*stored.first_chunk()?))?.0)
     }
 
-    fn decode(stored: Option<Bytes>) -> Result<Arc<Self>> {
+    /// Decodes the row at [`Self::ROW_KEY`].
+    pub fn decode(stored: Option<Bytes>) -> Result<Arc<Self>> {
         let Some(stored) = stored else { return Ok(Arc::default()) };
         let create_damage_error = || create_damaged_error("the stored schema cannot be decoded");
         let (hash, body) = stored.split_first_chunk().ok_or_else(create_damage_error)?;

@@ -12,8 +12,8 @@ use crate::{FileNamer, KeyRange, Memtable, Result, Run, TableStore};
 /// A larger memtable gets files of its own, so that it is encoded in parallel with the others.
 const MAX_PACKED_MEMTABLE_BYTES: u64 = 8 << 20;
 
-/// A memtable and the last version to write.
-type FlushInput = (Arc<Memtable>, u64);
+/// A memtable, the version after which to start, and the last version to write.
+type FlushInput = (Arc<Memtable>, Option<u64>, u64);
 
 impl Run {
     /// Whether the run is small enough to share its file with runs of other trees.
@@ -28,15 +28,27 @@ impl TableStore {
     ///
     /// All memtables of up to 8 MiB share one object, so a checkpoint costs one request however
     /// many trees it has. The new blocks are put into the cache.
-    #[boxed_future]
     pub async fn flush(
         &self,
         namer: &FileNamer,
         memtables: Vec<(Arc<Memtable>, u64)>,
     ) -> Result<Vec<Option<Run>>> {
-        self.delete_output_on_error(|tables| async move {
-            tables.write_memtables(namer, memtables).await
-        })
+        self.flush_changes(namer, memtables, None).await
+    }
+
+    /// Like [`Self::flush`], without the entries up to `after_version`.
+    #[boxed_future]
+    pub async fn flush_changes(
+        &self,
+        namer: &FileNamer,
+        memtables: Vec<(Arc<Memtable>, u64)>,
+        after_version: Option<u64>,
+    ) -> Result<Vec<Option<Run>>> {
+        let inputs = memtables.into_iter().map(|(memtable, last)| (memtable, after_version, last));
+        let inputs = inputs.collect();
+        self.delete_output_on_error(
+            |tables| async move { tables.write_memtables(namer, inputs).await },
+        )
         .await
     }
 
@@ -45,8 +57,10 @@ impl TableStore {
         namer: &FileNamer,
         memtables: Vec<FlushInput>,
     ) -> Result<Vec<Option<Run>>> {
-        let (small, large): (Vec<_>, Vec<_>) = (memtables.into_iter().enumerate())
-            .partition(|(_, (memtable, _))| memtable.get_byte_count() <= MAX_PACKED_MEMTABLE_BYTES);
+        let (small, large): (Vec<_>, Vec<_>) =
+            (memtables.into_iter().enumerate()).partition(|(_, (memtable, after_version, _))| {
+                memtable.estimate_bytes_after(*after_version) <= MAX_PACKED_MEMTABLE_BYTES
+            });
         let cache_fill_bytes = self.get_cache_fill_bytes() / large.len().max(1) as u64;
         let large_flushes = large.into_iter().map(|(index, input)| async move {
             Ok((index, self.flush_large(namer, input, cache_fill_bytes).await?))
@@ -61,7 +75,7 @@ impl TableStore {
     async fn flush_large(
         &self,
         namer: &FileNamer,
-        (memtable, version): FlushInput,
+        (memtable, after_version, version): FlushInput,
         cache_fill_bytes: u64,
     ) -> Result<Option<Run>> {
         let mut writer = self.create_filling_writer(namer, cache_fill_bytes);
@@ -70,7 +84,8 @@ impl TableStore {
             writer.wait_for_uploads().await?;
             let memtable = memtable.clone();
             let encode = move || -> Result<_> {
-                let entries = memtable.sort_entries(&KeyRange { start, end: None }, None, version);
+                let entries =
+                    memtable.sort_entries(&KeyRange { start, end: None }, after_version, version);
                 for entry in prefetch_entries(&entries) {
                     if writer.has_upload_backlog() {
                         return Ok((writer, Some(entry.key.clone())));
@@ -93,8 +108,8 @@ impl TableStore {
         let mut builder = self.create_builder(namer, self.get_cache_fill_bytes())?;
         let encode = move || -> Result<_> {
             let mut outputs = Vec::with_capacity(inputs.len());
-            for (index, (memtable, version)) in inputs {
-                let entries = memtable.sort_entries(&KeyRange::all(), None, version);
+            for (index, (memtable, after_version, version)) in inputs {
+                let entries = memtable.sort_entries(&KeyRange::all(), after_version, version);
                 prefetch_entries(&entries).try_for_each(|entry| builder.push(entry.as_row()))?;
                 builder.finish_fragment()?;
                 outputs.push((index, !entries.is_empty()));

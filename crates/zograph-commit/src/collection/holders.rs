@@ -185,5 +185,6 @@ async fn list_pinned_files(source: &Branch, pin: &Pin) -> Result<BTreeSet<FileId
         return Ok(BTreeSet::new());
     }
     let range = roots.locate_pin(pin.version, pin.position).await?;
-    Ok(roots.list_files(&range, 0).await?.into_iter().collect())
+    let shared_files = roots.snapshot.list_shared_files(&pin.id).await?;
+    Ok(roots.list_files(&range, 0).await?.into_iter().chain(shared_files).collect())
 }

@@ -13,6 +13,8 @@ use crate::{Branch, Error, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 16;
 const MAX_CONCURRENT_MANIFESTS: usize = 32;
+/// The rows of consecutive pins are in one block.
+const MAX_CONCURRENT_PINS: usize = 1024;
 
 /// All roots of one branch, from one head.
 pub(crate) struct Roots {
@@ -200,6 +202,18 @@ impl Roots {
         self.scan_ranges().map_ok(attach_files).try_buffered(MAX_CONCURRENT_RANGES).boxed()
     }
 
+    /// The files of the fork points that the pins protect. No range of this branch has them.
+    pub(super) async fn list_shared_files(&self) -> Result<BTreeSet<FileId>> {
+        let mut lists = stream::iter(0..self.pins.len())
+            .map(|index| self.snapshot.list_shared_files(&self.pins[index].id))
+            .buffer_unordered(MAX_CONCURRENT_PINS);
+        let mut files = BTreeSet::new();
+        while let Some(list) = lists.try_next().await? {
+            files.extend(list);
+        }
+        Ok(files)
+    }
+
     fn create_tail(&self, max_position: u64, max_version: u64) -> RetainedRange {
         let added_runs = self.snapshot.layout.added_runs.iter();
         let added_runs = added_runs.filter(|added| added.0 <= max_position);
@@ -228,6 +242,14 @@ impl Branch {
     pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
         let (roots, name) = (Roots::read(self).await?, self.name());
         let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);
+        // A backup has a shared file only if a fork needs it, and the keys of that fork include it.
+        for key in roots.list_shared_files().await?.into_iter().map(|file| file.to_key()) {
+            match self.store().get(&key).await {
+                Ok(_) => drop(keys.insert(key)),
+                Err(StoreError::NotFound { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
         let mut ranges = roots.scan_files(u64::MAX);
         while let Some((range, files)) = ranges.try_next().await? {
             keys.extend(files.iter().map(FileId::to_key));

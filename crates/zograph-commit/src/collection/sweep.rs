@@ -46,6 +46,7 @@ impl Marks {
                 }
             }
         }
+        marks.file_nonces.extend(roots.list_shared_files().await?.iter().map(|file| file.nonce));
         marks.sort_nonces();
         Ok(marks)
     }

@@ -20,8 +20,6 @@ const MAX_SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_PERIOD: u64 = 4;
 /// A new epoch has a new standby with an empty cache, which gets every write for this long.
 const WARM_UP_DURATION: Duration = Duration::from_secs(10);
-/// The store requests of a fork. Each costs about as much as the get of an intent.
-const FORK_REQUEST_COUNT: usize = 50;
 /// A backlog after fewer cache misses has another cause than an empty cache.
 const MIN_COLD_MISS_COUNT: u64 = 32;
 /// Per heartbeat.
@@ -112,14 +110,6 @@ impl Coordinator {
     pub(crate) fn admit_load(&self, committer: &Committer, intent_count: usize) -> bool {
         let now = Instant::now();
         self.lock_state(committer, now).appointments.read_limit.admit_load(intent_count, now)
-    }
-
-    /// Whether a process may fork the branch now. Only a busy branch has commits to protect.
-    pub(crate) fn admit_fork(&self, committer: &Committer) -> bool {
-        let now = Instant::now();
-        let State { appointments, progress, .. } = &mut *self.lock_state(committer, now);
-        appointments.review_roster(now);
-        !progress.is_busy() || appointments.read_limit.admit_load(FORK_REQUEST_COUNT, now)
     }
 
     /// Returns the roster, and a briefing if the sender of `report` is a standby.

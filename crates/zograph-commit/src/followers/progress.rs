@@ -33,10 +33,6 @@ impl ProgressMonitor {
         pending_count > MIN_BACKLOG_COUNT.max(self.heartbeat.commits_per_s as usize / 2)
     }
 
-    pub(super) fn is_busy(&self) -> bool {
-        f64::from(self.heartbeat.commits_per_s) >= BUSY_COMMITS_PER_S
-    }
-
     /// Records the committer's newest head, and returns whether the branch is busy.
     pub(super) fn record_sample(
         &mut self,

@@ -65,8 +65,6 @@ pub(crate) struct View {
     update_lock: tokio::sync::Mutex<()>,
     /// Held from the request for a load's admission to its end, so that concurrent readers share it.
     load_lock: tokio::sync::Mutex<()>,
-    /// Held while a fork asks for its admission, so that a process has one such request at a time.
-    fork_lock: tokio::sync::Mutex<()>,
     byte_count: AtomicU64,
 }
 
@@ -103,19 +101,9 @@ impl View {
         peers: Arc<PeerClient>,
         log: Arc<LogReader>,
     ) -> Arc<Self> {
-        let (scope, (current, update_lock, load_lock, fork_lock, byte_count)) =
+        let (scope, (current, update_lock, load_lock, byte_count)) =
             (heads.scope.clone(), Default::default());
-        Arc::new(Self {
-            scope,
-            heads,
-            peers,
-            log,
-            current,
-            update_lock,
-            load_lock,
-            fork_lock,
-            byte_count,
-        })
+        Arc::new(Self { scope, heads, peers, log, current, update_lock, load_lock, byte_count })
     }
 
     pub(crate) fn get_published(&self) -> Option<Published> {
@@ -249,30 +237,12 @@ impl View {
         .then_some(PeerRequest::AdmitLoad { after_position, last_position, intent_count })
     }
 
-    /// Hundreds of processes may load a busy branch at once, for forks and merges, so its committer
-    /// paces them.
+    /// Hundreds of processes may load a busy branch at once, for merges and exports, so its committer
+    /// paces them. One that does not answer paces nobody.
     async fn wait_for_admission(&self, head: &Head) -> Result<tokio::sync::MutexGuard<'_, ()>> {
         let (start, guard) = (Instant::now(), self.load_lock.lock().await);
-        self.request_admission(head, start, || self.create_load_request(head)).await?;
-        Ok(guard)
-    }
-
-    /// Waits until the committer has room for a fork beside its commits, if the branch is busy.
-    pub(crate) async fn wait_for_fork_admission(&self) -> Result<()> {
-        let Some(stored) = self.heads.get_latest() else { return Ok(()) };
-        let (start, _guard) = (Instant::now(), self.fork_lock.lock().await);
-        self.request_admission(&stored.head, start, || Some(PeerRequest::AdmitFork)).await
-    }
-
-    /// Repeats a request while the committer of `head` is busy. One that does not answer paces nobody.
-    async fn request_admission(
-        &self,
-        head: &Head,
-        start: Instant,
-        create_request: impl Fn() -> Option<PeerRequest>,
-    ) -> Result<()> {
         for retry_index in 0.. {
-            let request = create_request();
+            let request = self.create_load_request(head);
             let Some(request) = request.filter(|_| self.peers.can_reach_committer(head)) else {
                 break;
             };
@@ -287,7 +257,7 @@ impl View {
             }
             if start.elapsed() > MAX_ADMISSION_WAIT {
                 let name = self.scope.name().as_str();
-                let message = format!("too many processes are loading or forking branch {name:?}");
+                let message = format!("too many processes are loading branch {name:?}");
                 return Err(Error::new(ErrorCode::Throttled, message));
             }
             sleep(compute_backoff(
@@ -298,7 +268,7 @@ impl View {
             ))
             .await;
         }
-        Ok(())
+        Ok(guard)
     }
 
     /// Loads the state at `head` and its catalog, which nearly every evaluation reads first. The

@@ -134,7 +134,7 @@ async fn apply_change(
     match change {
         Change::CreatePin { pin, is_version_named } => {
             let Some(existing) = find_pin(&pin.id, transaction).await? else {
-                PinOperation::Create(pin.clone()).decide(transaction).await?;
+                PinOperation::Create(pin.clone(), Vec::new()).decide(transaction).await?;
                 return Ok(encode_row(pin));
             };
             let is_same = match is_version_named {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{FileId, KeyRange, ScanOptions};
 
 use crate::format::{PIN_TREE, Pin, encode_row};
 use crate::{Error, ErrorCode, Result, Snapshot, Transaction};
@@ -12,7 +12,8 @@ const PIN_PAGE_LENGTH: usize = 1000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum PinOperation {
-    Create(Pin),
+    /// The pin also protects these files of its branch, which hold the memtables of a fork point.
+    Create(Pin, Vec<FileId>),
     /// Extends the pin with the same ID and nonce. An expiry, once stated, never moves earlier.
     Renew(Pin),
     /// Removes the pin only if it is unchanged, so that a concurrent renewal wins over expiry.
@@ -21,6 +22,10 @@ pub(crate) enum PinOperation {
 
 pub(super) fn encode_id_key(id: &str) -> Bytes {
     [b"i", id.as_bytes()].concat().into()
+}
+
+fn encode_files_key(id: &str) -> Bytes {
+    [b"f", id.as_bytes()].concat().into()
 }
 
 fn encode_version_prefix(version: u64) -> Vec<u8> {
@@ -39,20 +44,24 @@ impl PinOperation {
     /// Answers a renewal with the stored pin, and a release with whether the pin is gone.
     #[boxed_future]
     pub(crate) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
-        let (Self::Create(pin) | Self::Renew(pin) | Self::Release(pin)) = self;
+        let (Self::Create(pin, _) | Self::Renew(pin) | Self::Release(pin)) = self;
         let key = encode_id_key(&pin.id);
         let existing: Option<Pin> = transaction.get_row(PIN_TREE, &key).await?;
         let is_same_pin = existing.as_ref().is_some_and(|existing| existing.nonce == pin.nonce);
         match self {
-            Self::Create(_) if is_same_pin => {}
-            Self::Create(_) if existing.is_some() => {
+            Self::Create(..) if is_same_pin => {}
+            Self::Create(..) if existing.is_some() => {
                 return Err(Error::new(
                     ErrorCode::Conflict,
                     format!("{:?} already exists", pin.id),
                 ));
             }
-            Self::Create(_) => {
+            Self::Create(_, shared_files) => {
                 check_retained(pin, transaction).await?;
+                if let Some(sequence) = shared_files.iter().map(|file| file.sequence).min() {
+                    transaction.require_files(sequence, None)?;
+                    transaction.put(PIN_TREE, encode_files_key(&pin.id), encode_row(shared_files));
+                }
                 transaction.put(PIN_TREE, key, encode_row(pin));
                 transaction.put(PIN_TREE, encode_version_key(pin), encode_row(&pin.position));
             }
@@ -69,6 +78,7 @@ impl PinOperation {
             Self::Release(_) if existing.as_ref() == Some(pin) => {
                 transaction.delete(PIN_TREE, key);
                 transaction.delete(PIN_TREE, encode_version_key(pin));
+                transaction.delete(PIN_TREE, encode_files_key(&pin.id));
             }
             Self::Release(_) => return Ok(encode_row(&!is_same_pin)),
         }
@@ -120,6 +130,11 @@ impl Snapshot {
                 return Ok(pins);
             }
         }
+    }
+
+    /// Returns the files of the fork point that the pin `id` protects, if it has one.
+    pub(crate) async fn list_shared_files(&self, id: &str) -> Result<Vec<FileId>> {
+        Ok(self.get_row(PIN_TREE, &encode_files_key(id)).await?.unwrap_or_default())
     }
 
     pub(crate) async fn find_oldest_pinned_version(&self) -> Result<Option<u64>> {

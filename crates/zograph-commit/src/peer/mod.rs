@@ -6,6 +6,8 @@ mod monitor;
 mod roster;
 mod standby_client;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::ETag;
@@ -19,6 +21,7 @@ pub(crate) use roster::{Applicant, FollowerReport, ReadRate, Roster, StandbyBrie
 pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
+use crate::fork_points::{ForkPoint, RowKey};
 use crate::format::{EncodedBatch, Epoch, Reply};
 use crate::operations::Attempt;
 use crate::{DatabaseId, Result, TransportError};
@@ -81,8 +84,11 @@ pub(crate) enum PeerRequest {
         payload: Bytes,
     },
     PingFollower,
-    /// Asks whether this process may fork the branch now. `Acknowledged` means yes.
-    AdmitFork,
+    /// Asks the committer for a fork point at the published `min_position`, or after it.
+    CreateForkPoint {
+        min_position: u64,
+        keys: Vec<RowKey>,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -117,6 +123,7 @@ pub(crate) enum PeerResponse {
     },
     NotFollower,
     Busy,
+    ForkPoint(Arc<ForkPoint>),
 }
 
 #[derive(Serialize, Deserialize)]

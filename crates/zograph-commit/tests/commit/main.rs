@@ -3,6 +3,7 @@
 mod cluster;
 mod cold_cache;
 mod cold_follower;
+mod fork_points;
 mod forwarding;
 mod heavy_writes;
 mod isolation;

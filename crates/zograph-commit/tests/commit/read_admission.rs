@@ -276,30 +276,6 @@ async fn new_servers_under_reads_wait_for_followers_instead_of_loading_the_branc
     Ok(())
 }
 
-#[tokio::test(start_paused = true)]
-async fn only_the_committer_of_a_busy_branch_paces_its_forks() -> Result<()> {
-    let cluster = start_cluster(50).await?;
-    let measure_admissions = async || {
-        sleep(Duration::from_secs(2)).await;
-        let start = Instant::now();
-        let admit = async |index: usize| {
-            let branch = cluster.get_main(index % 50)?;
-            branch.read_head().await?;
-            branch.wait_for_fork_admission().await
-        };
-        try_join_all((0..120).map(admit)).await.map(|_| start.elapsed())
-    };
-    for (commits_per_s, expected_ms) in [(4.0, 0..500), (100.0, 2000..5000)] {
-        let commit_count = commits_per_s as usize * 8;
-        let (_, duration) = tokio::try_join!(
-            run_increments(&cluster, 0..50, commits_per_s, commit_count, 100),
-            measure_admissions()
-        )?;
-        assert!(expected_ms.contains(&duration.as_millis()), "{commits_per_s}: {duration:?}");
-    }
-    Ok(())
-}
-
 /// S3 allows 5,500 reads a second of one prefix. The sides have the load of 400 servers at 1,000
 /// commits and 1,000 reads a second, scaled to a tenth.
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use zograph::ErrorCode::{self, Conflict, VersionExpired};
 use zograph::branches::OnConflict;
-use zograph::maintenance::CollectRequest;
+use zograph::maintenance::{CollectRequest, CompactRequest};
 use zograph_sim::workload::{BRANCHES, Change, Session, Statement, Step, Table, WorkloadOptions};
 
 use crate::scenario::*;
@@ -52,11 +52,27 @@ fn create_merge(session: &Session, source: &'static str, on_conflict: OnConflict
     Change::Merge { source, version: session.cluster.store.get_version(source), on_conflict }
 }
 
+/// Forks version 4 of `main`. No collector releases the pin of a fork that still shares a file.
+async fn fork_with_own_files(session: &Session) {
+    commit_change(session, FORK, Change::Fork { source: MAIN, version: 4 }).await;
+    let request = CompactRequest {
+        branch: FORK.to_owned(),
+        include_inherited: true,
+        ..CompactRequest::default()
+    };
+    let server = session.cluster.get_server(0);
+    let copy_files = server.call(|database| async move {
+        database.compact_tables(request).await?;
+        database.node().get_branch(FORK)?.checkpoint().await
+    });
+    copy_files.await.unwrap().unwrap();
+}
+
 /// Creates the fork at version 4 of `main`, which has the column and account 1.
 async fn create_fork(session: &Session) {
     commit_change(session, MAIN, ADD_COLUMN).await;
     commit_change(session, MAIN, create_upsert(1, 1)).await;
-    commit_change(session, FORK, Change::Fork { source: MAIN, version: 4 }).await;
+    fork_with_own_files(session).await;
     // No snapshot is rewound past a dropped index, so a later merge base cannot supply version 4.
     commit_change(session, MAIN, CREATE_INDEX).await;
     commit_change(session, MAIN, DROP_INDEX).await;
@@ -176,7 +192,7 @@ fn merge_bases_with_different_schemas_need_their_own_base() {
     run_with_each_policy(|session, on_conflict| async move {
         commit_change(&session, MAIN, create_upsert(1, 1)).await;
         commit_change(&session, MAIN, CREATE_INDEX).await;
-        commit_change(&session, FORK, Change::Fork { source: MAIN, version: 4 }).await;
+        fork_with_own_files(&session).await;
         cross_merge(&session, [DROP_INDEX, create_upsert(2, 2)]).await;
         // A base with the definitions of both merge bases would drop this index.
         commit_change(&session, MAIN, CREATE_INDEX).await;

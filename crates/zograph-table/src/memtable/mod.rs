@@ -218,6 +218,20 @@ impl Memtable {
         self.byte_count.load(Relaxed)
     }
 
+    /// The share of [`Self::get_byte_count`] of the inserts after `after_version`.
+    pub(crate) fn estimate_bytes_after(&self, after_version: Option<u64>) -> u64 {
+        let earlier_count = after_version.map_or(0, |version| self.count_records_up_to(version));
+        let byte_count = self.get_byte_count();
+        byte_count - byte_count / self.get_entry_count().max(1) * u64::from(earlier_count)
+    }
+
+    /// Counts the inserts with a version in `after_version + 1 ..= max_version`.
+    pub fn count_entries(&self, after_version: u64, max_version: u64) -> u64 {
+        self.count_records_up_to(max_version)
+            .saturating_sub(self.count_records_up_to(after_version))
+            .into()
+    }
+
     /// The number of inserts.
     pub fn get_entry_count(&self) -> u64 {
         self.record_count.load(Acquire).into()

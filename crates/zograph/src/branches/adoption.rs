@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Pin, PinHolder, Result, Snapshot, Transaction};
+use zograph_commit::{
+    Branch, Error, ErrorCode, ForkPoint, Pin, PinHolder, Result, Snapshot, Transaction,
+};
 use zograph_graph::{Schema, TableId};
 use zograph_table::{FileNamer, Run, TreeId};
 
-use super::{
-    lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Origin},
-    state::State,
-};
+use super::lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Origin};
 use crate::{Database, history::Revision, write::WriteOptions};
 
 /// The runs of every tree of one state.
@@ -25,22 +24,34 @@ pub(super) struct Adoption {
     pub(super) position: Option<u64>,
 }
 
+fn list_table_ids(schema: &Schema) -> Vec<TableId> {
+    schema.list_tables().iter().map(|table| table.id).collect()
+}
+
 impl Adoption {
-    /// Lists the runs of `snapshot`, an exact snapshot of `branch`, with or without its ancestry.
+    /// Lists the runs of `snapshot`, an exact snapshot of `branch`, without its lineage.
     pub(super) async fn prepare(
         branch: &str,
         snapshot: Snapshot,
         namer: &FileNamer,
-        has_ancestry: bool,
-    ) -> Result<(Self, State)> {
-        let is_adopted = |tree| tree != DIVERGENCE_TREE && (has_ancestry || tree != LINEAGE_TREE);
-        let (trees, state) = futures::try_join!(
+    ) -> Result<Self> {
+        let is_adopted = |tree| tree != DIVERGENCE_TREE && tree != LINEAGE_TREE;
+        let (trees, schema) = futures::try_join!(
             snapshot.flush_to_runs(namer, is_adopted),
-            State::from_snapshot(branch, snapshot.clone())
+            Schema::read_snapshot(&snapshot)
         )?;
-        let tables = state.schema.list_tables().iter().map(|table| table.id).collect();
-        let (revision, file_sequence) = (state.revision.clone(), namer.sequence);
-        Ok((Self { revision, trees, tables, file_sequence, position: None }, state))
+        let revision = Revision { branch: branch.to_owned(), version: snapshot.version() };
+        let tables = list_table_ids(&schema);
+        Ok(Self { revision, trees, tables, file_sequence: namer.sequence, position: None })
+    }
+
+    /// Lists the runs of `point`, a pinned fork point of `branch`, with its lineage.
+    pub(super) fn from_fork_point(branch: &str, point: &ForkPoint, schema: &Schema) -> Self {
+        let (mut trees, tables) = (point.trees.clone(), list_table_ids(schema));
+        trees.remove(&DIVERGENCE_TREE);
+        let revision = Revision { branch: branch.to_owned(), version: point.version };
+        // The pin protects every file, so no bound of the new branch applies.
+        Self { revision, trees, tables, file_sequence: u64::MAX, position: None }
     }
 
     /// Forgets that the tables which `schema` lacks come from this state.
@@ -89,6 +100,19 @@ impl Database {
         holder: &WriteOptions,
         work: impl Fn(Snapshot) -> F,
     ) -> Result<(SourcePin, F::Output)> {
+        self.create_source_pin(source, holder, |branch, id, holder| async move {
+            branch.create_pin_during(&id, version, None, holder, work).await
+        })
+        .await
+    }
+
+    /// Calls `create_pin` with `source`, a new ID and the write `holder`.
+    pub(super) async fn create_source_pin<T, F: Future<Output = Result<(Pin, T)>>>(
+        &self,
+        source: &str,
+        holder: &WriteOptions,
+        create_pin: impl FnOnce(Branch, String, PinHolder) -> F,
+    ) -> Result<(SourcePin, T)> {
         let target = self.get_branch(&holder.branch)?;
         if target.is_in_backup()
             && let Ok(Some(_)) = target.find_write(holder.get_write_id()).await
@@ -101,8 +125,7 @@ impl Database {
             name: holder.branch.clone(),
             write_id: holder.get_write_id().to_owned(),
         };
-        let pinned =
-            self.get_branch(source)?.create_pin_during(&id, version, None, holder, work).await;
+        let pinned = create_pin(self.get_branch(source)?, id, holder).await;
         let (pin, output) = pinned.map_err(|mut error| {
             // Whatever became of the pin, the write itself was not sent.
             if error.code == ErrorCode::OutcomeUnknown {

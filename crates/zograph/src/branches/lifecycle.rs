@@ -7,11 +7,10 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zograph_commit::{
-    Branch, BranchPage, CATALOG_TREE, Error, ErrorCode, Result, Snapshot, Transaction,
+    BranchPage, CATALOG_TREE, Error, ErrorCode, ForkPoint, Result, Snapshot, Transaction,
 };
 use zograph_graph::{Schema, check_expected_version};
 use zograph_store::boxed_future;
-use zograph_table::FileNamer;
 
 use super::{
     BranchInfo, CreateBranchRequest, ListBranchesRequest, ListBranchesResponse, Payload,
@@ -46,16 +45,15 @@ pub(super) struct Fork {
 }
 
 impl Fork {
-    /// `snapshot` is an exact snapshot of the branch `source`.
-    async fn prepare(source: &Branch, snapshot: Snapshot, namer: &FileNamer) -> Result<Self> {
-        let version = snapshot.version();
-        let ((adoption, state), commit_id) = futures::try_join!(
-            Adoption::prepare(source.name().as_str(), snapshot, namer, true),
-            source.find_commit_id(version)
-        )?;
-        let (incarnation, ancestor) = state.lineage.to_ancestor(&state.revision);
-        let source = AncestorUpdate { incarnation, expected: None, ancestor, commit_id };
-        Ok(Self { adoption, foreign_commit_count: state.lineage.foreign_commit_count, source })
+    /// `point` has the rows of the schema and the lineage.
+    fn from_fork_point(source: &str, point: &ForkPoint) -> Result<Self> {
+        let schema = Schema::decode(point.get_row(&Schema::ROW_KEY))?;
+        let lineage = Lineage::decode(point.get_row(&Lineage::ROW_KEY))?;
+        let adoption = Adoption::from_fork_point(source, point, &schema);
+        let (incarnation, ancestor) = lineage.to_ancestor(&adoption.revision);
+        let source =
+            AncestorUpdate { incarnation, expected: None, ancestor, commit_id: point.commit_id };
+        Ok(Self { adoption, foreign_commit_count: lineage.foreign_commit_count, source })
     }
 }
 
@@ -173,30 +171,28 @@ impl Database {
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
         let _permit = self.fork_limiter.acquire_permit().await?;
-        if let Ok(source) = self.get_branch(&source) {
-            source.wait_for_fork_admission().await?;
-        }
         let (handle, source) = (&self.get_branch(&branch)?, &source);
-        let namer = handle.create_first_namer().shared();
+        let head_read = handle.prefetch_unused_head().shared();
         let claim = async {
-            let namer = namer.clone().await?;
-            handle.claim_role().await.map(|()| namer)
+            head_read.clone().await?;
+            handle.claim_role().await
         };
         let claim = claim.shared();
         // A head is never deleted, so a request that may have no valid source creates none yet.
         let has_source = source_tag.is_none()
             && self.get_branch(source).is_ok_and(|source| source.is_known_readable(source_version));
         let first_step =
-            if has_source { claim.clone().left_future() } else { namer.clone().right_future() };
-        let prepare_fork = |snapshot| {
-            let claim = claim.clone();
-            // The head comes first: the collector finds a file through its owner's head.
-            async move { Fork::prepare(&self.get_branch(source)?, snapshot, &claim.await?).await }
-        };
+            if has_source { claim.clone().left_future() } else { head_read.clone().right_future() };
         let pin_source = async {
             let version =
                 self.resolve_version(source, source_version, source_tag.as_deref()).await?;
-            self.pin_source(source, version, &options, prepare_fork).await
+            let (claim, keys) = (&claim, [Schema::ROW_KEY, Lineage::ROW_KEY]);
+            self.create_source_pin(source, &options, |branch, id, holder| async move {
+                let (pin, point, claimed) =
+                    branch.pin_fork_point(&id, version, holder, &keys, || claim.clone()).await?;
+                Ok((pin, claimed.and_then(|()| Fork::from_fork_point(source, &point))))
+            })
+            .await
         };
         let (pin, fork) = match futures::join!(pin_source, first_step).0 {
             Ok(prepared) => prepared,
@@ -284,14 +280,14 @@ impl Database {
             branch.get_exact_snapshot(Some(version))
         )?;
         let position = snapshot.position();
-        let prepare = |snapshot| Adoption::prepare(&options.branch, snapshot, &namer, false);
+        let prepare = |snapshot| Adoption::prepare(&options.branch, snapshot, &namer);
         // Only a tag or a pin retains this version, and it could be released before the commit.
         if position < latest.get_control().bounds.min_position {
             let (_, prepared) =
                 self.pin_source(&options.branch, Some(version), options, prepare).await?;
-            return Ok(prepared?.0);
+            return prepared;
         }
-        let (mut adoption, _) = prepare(snapshot).await?;
+        let mut adoption = prepare(snapshot).await?;
         adoption.position = Some(position);
         Ok(adoption)
     }

@@ -59,7 +59,9 @@ pub(super) struct Origin {
 }
 
 impl Lineage {
-    fn decode(stored: Option<Bytes>) -> Result<Self> {
+    pub(super) const ROW_KEY: (TreeId, Bytes) = (LINEAGE_TREE, Bytes::from_static(LINEAGE_KEY));
+
+    pub(super) fn decode(stored: Option<Bytes>) -> Result<Self> {
         stored.map_or_else(|| Ok(Self::default()), |stored| decode_stored("lineage", &stored))
     }
 

@@ -1,7 +1,8 @@
 //! Collection racing rewrites, jobs, pins, forks, adopting merges and branch deletion.
 //!
 //! Each change of a head is one atomic step here: the commit model checks that abstraction. A
-//! state of the source branch is one file, which a rewrite replaces by a file of its own.
+//! state of the source branch is one file, which a rewrite replaces by a file of its own. Forks also
+//! share the file of a fork point, which belongs to the source but to none of its states.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,10 @@ enum Safeguard {
     FenceBeforeRelease,
     /// A pin stays while a retained version of the holder reaches it, even after deletion.
     PinOutlivesHolder,
+    /// A pin is refused if its shared file is named below the fence.
+    SharedFileFence,
+    /// The shared file of a pin is a root of the source.
+    SharedFileRoot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -90,10 +95,13 @@ struct State {
     /// A checkpoint or background merge, and a job.
     writers: [Writer; 2],
     adopters: [Adopter; 2],
+    /// The file of the fork point. Its writer caches it, however far the fence has risen since.
+    shared_file: Option<File>,
     collectors: Vec<Collector>,
 }
 
 const JOB: usize = 1;
+const FORK_POINT_WRITER: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
@@ -113,6 +121,8 @@ enum Action {
 #[derive(Debug)]
 struct CollectionModel {
     adopter_count: usize,
+    /// The first adopters are forks, and the others merges.
+    fork_count: usize,
     collector_count: usize,
     omitted: Option<Safeguard>,
 }
@@ -127,6 +137,13 @@ impl SourceHead {
 impl CollectionModel {
     fn has(&self, safeguard: Safeguard) -> bool {
         self.omitted != Some(safeguard)
+    }
+
+    fn list_roots(&self, state: &State) -> BTreeSet<File> {
+        let is_pinned = state.source.pins[..self.fork_count].iter().any(Option::is_some);
+        let shared_file =
+            state.shared_file.filter(|_| is_pinned && self.has(Safeguard::SharedFileRoot));
+        state.source.list_roots().into_iter().chain(shared_file).collect()
     }
 
     fn advance_writer(&self, state: &mut State, writer: usize) -> Option<()> {
@@ -154,8 +171,18 @@ impl CollectionModel {
     }
 
     fn advance_adopter(&self, state: &mut State, attempt: usize) -> Option<()> {
-        let State { source, holder, .. } = state;
+        let State { source, holder, shared_file, files, .. } = state;
+        let is_fork = attempt < self.fork_count;
+        let is_fenced = shared_file.is_some_and(|file| file.sequence < source.min_file_sequence);
         state.adopters[attempt] = match state.adopters[attempt] {
+            Adopter::Idle if is_fork && shared_file.is_none() => {
+                let sequence = source.states.len().max(source.min_file_sequence);
+                files.insert(*shared_file.insert(File { sequence, writer: FORK_POINT_WRITER }));
+                Adopter::HasRead(source.states.len() - 1)
+            }
+            Adopter::HasRead(_) if is_fork && is_fenced && self.has(Safeguard::SharedFileFence) => {
+                return None;
+            }
             Adopter::Idle => Adopter::HasRead(source.states.len() - 1),
             Adopter::HasRead(position)
                 if !self.has(Safeguard::PinBeforeCommit) && !holder.is_decided[attempt] =>
@@ -259,7 +286,7 @@ impl Model for CollectionModel {
             Action::ReadRoots(index) => {
                 let collector = &mut state.collectors[index];
                 if collector.fence.is_some() || !self.has(Safeguard::RootsAfterFence) {
-                    collector.roots.get_or_insert_with(|| state.source.list_roots());
+                    collector.roots.get_or_insert_with(|| self.list_roots(previous));
                 }
             }
             Action::DeleteFile(index, file) => {
@@ -284,6 +311,11 @@ impl Model for CollectionModel {
                 let mut versions = state.holder.versions.iter().flatten();
                 versions.all(|version| state.files.contains(&state.source.states[version.1]))
             }),
+            Property::always("a fork has its shared file", |model: &Self, state: &State| {
+                let mut versions = state.holder.versions.iter().flatten();
+                versions.all(|version| version.0 >= model.fork_count)
+                    || state.shared_file.is_some_and(|file| state.files.contains(&file))
+            }),
             Property::sometimes("a deleted fork's file is collected", |_, state: &State| {
                 state.holder.versions == [None] && !state.files.contains(&state.source.states[0])
             }),
@@ -297,18 +329,39 @@ impl Model for CollectionModel {
 
 #[test]
 fn a_fork_and_a_merge_race_a_collector() {
-    verify_model(CollectionModel { adopter_count: 2, collector_count: 1, omitted: None });
+    verify_model(CollectionModel {
+        adopter_count: 2,
+        fork_count: 1,
+        collector_count: 1,
+        omitted: None,
+    });
+}
+
+#[test]
+fn two_forks_of_one_fork_point_race_a_collector() {
+    verify_model(CollectionModel {
+        adopter_count: 2,
+        fork_count: 2,
+        collector_count: 1,
+        omitted: None,
+    });
 }
 
 #[test]
 fn a_fork_races_two_collectors() {
-    verify_model(CollectionModel { adopter_count: 1, collector_count: 2, omitted: None });
+    verify_model(CollectionModel {
+        adopter_count: 1,
+        fork_count: 1,
+        collector_count: 2,
+        omitted: None,
+    });
 }
 
 #[test]
 fn each_collection_safeguard_is_necessary() {
     const RETAINED: &str = "retained and pinned states have their files";
     const FORK: &str = "a fork has its source's files";
+    const SHARED: &str = "a fork has its shared file";
     for (safeguard, expected) in [
         (Safeguard::FileFence, RETAINED),
         (Safeguard::JobBound, RETAINED),
@@ -318,9 +371,16 @@ fn each_collection_safeguard_is_necessary() {
         (Safeguard::PinBeforeCommit, FORK),
         (Safeguard::FenceBeforeRelease, FORK),
         (Safeguard::PinOutlivesHolder, FORK),
+        (Safeguard::SharedFileFence, SHARED),
+        (Safeguard::SharedFileRoot, SHARED),
     ] {
-        let model =
-            CollectionModel { adopter_count: 1, collector_count: 1, omitted: Some(safeguard) };
+        let fork_count = usize::from(expected == SHARED);
+        let model = CollectionModel {
+            adopter_count: 1,
+            fork_count,
+            collector_count: 1,
+            omitted: Some(safeguard),
+        };
         assert_eq!(find_violated_property(model), Some(expected), "without {safeguard:?}");
     }
 }

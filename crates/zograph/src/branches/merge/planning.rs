@@ -94,8 +94,7 @@ impl Merge {
         }
         if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
             let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
-            let (mut adoption, _) =
-                Adoption::prepare(&plan.source.branch, snapshot, &namer, false).await?;
+            let mut adoption = Adoption::prepare(&plan.source.branch, snapshot, &namer).await?;
             adoption.retain_tables(&plan.schema);
             plan.adoption = Some(adoption);
         }

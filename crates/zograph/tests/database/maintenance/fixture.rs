@@ -47,6 +47,8 @@ struct Connection {
     link: Mutex<Option<(f64, Instant)>>,
     /// Each task starts up to this many milliseconds late.
     max_spawn_delay_ms: AtomicU64,
+    /// The listings of the inbox of an epoch, which its committer repeats on a timer.
+    inbox_poll_count: AtomicU64,
 }
 
 pub(super) struct Cluster {
@@ -157,6 +159,8 @@ impl Backend for Connection {
         limit: usize,
     ) -> Result<ListPage, StoreError> {
         self.admit_read(prefix).await?;
+        let is_poll = prefix.starts_with("requests/") && prefix.matches('/').count() == 3;
+        self.inbox_poll_count.fetch_add(is_poll.into(), Relaxed);
         self.objects.list_page(prefix, start_after, limit).await
     }
 
@@ -222,6 +226,7 @@ impl Cluster {
             is_read_only: AtomicBool::new(false),
             link: Mutex::default(),
             max_spawn_delay_ms: AtomicU64::new(0),
+            inbox_poll_count: AtomicU64::new(0),
         });
         (Store::new(connection.clone(), Runtime::new(connection.clone())), connection)
     }
@@ -308,6 +313,10 @@ impl Process {
     /// The requests since the process was started or resumed.
     pub(super) fn count_requests(&self) -> u64 {
         u64::MAX - *self.connection.request_budget.borrow()
+    }
+
+    pub(super) fn count_inbox_polls(&self) -> u64 {
+        self.connection.inbox_poll_count.load(Relaxed)
     }
 
     pub(super) fn pause(&self) {

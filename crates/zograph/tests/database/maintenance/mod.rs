@@ -9,6 +9,7 @@ mod backup_publication;
 mod collection;
 mod compaction;
 mod fixture;
+mod fork_points;
 mod forks;
 mod leftovers;
 mod lost_branches;

@@ -47,7 +47,9 @@ async fn count_idle_requests(cluster: &Cluster, copy: &Cluster) -> [u64; 3] {
     let destination = copy.start_process();
     run_backup(&source, &destination, Default::default()).await.unwrap();
     let backup_count = source.count_requests() + destination.count_requests();
-    [lister.count_requests(), collector.count_requests(), backup_count]
+    // The polls follow the time for which the collection's job keeps the committer of `main`.
+    let collection_count = collector.count_requests() - collector.count_inbox_polls();
+    [lister.count_requests(), collection_count, backup_count]
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,168 @@
+//! Makes and pins fork points.
+//!
+//! The committer's process has the memtables, so it makes the fork point and no other process loads
+//! the branch. That placement is a hint: any process makes its own if it gets no answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::time::{sleep, timeout};
+use zograph_store::boxed_future;
+use zograph_table::FileNamer;
+
+use crate::fork_points::{DeltaStack, ForkPoint, RowKey};
+use crate::format::Head;
+use crate::operations::{PinOperation, Request};
+use crate::peer::{BASE_TIMEOUT, PeerRequest, PeerResponse};
+use crate::{Branch, ErrorCode, Pin, PinHolder, Result, Snapshot};
+
+/// Enough to write the largest memtables. A committer that is cut off from the store answers pings.
+const COMMITTER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// How often a fork starts again because a collector has raised the bounds past its fork point.
+const MAX_RETRY_COUNT: usize = 8;
+
+impl Branch {
+    /// Pins the fork point of `version`, or one that has every commit acknowledged before this call.
+    /// It includes the rows at `keys`. Runs `work` while the pin is being committed.
+    pub async fn pin_fork_point<F: Future>(
+        &self,
+        id: &str,
+        version: Option<u64>,
+        holder: PinHolder,
+        keys: &[RowKey],
+        work: impl Fn() -> F,
+    ) -> Result<(Pin, Arc<ForkPoint>, F::Output)> {
+        let mut retry_count = 0;
+        loop {
+            let point = self.0.scope.limit_read_time(self.fetch_fork_point(version, keys)).await?;
+            let pin = self.build_pin(id, point.version, point.position, holder.clone());
+            let operation = PinOperation::Create(pin.clone(), point.shared_files.clone());
+            match futures::join!(self.submit(Request::Pin(operation)), work()) {
+                (Err(error), _)
+                    if matches!(error.code, ErrorCode::VersionExpired | ErrorCode::Conflict)
+                        && retry_count < MAX_RETRY_COUNT =>
+                {
+                    retry_count += 1;
+                }
+                (result, output) => return result.map(|_| (pin, point, output)),
+            }
+        }
+    }
+
+    #[boxed_future]
+    async fn fetch_fork_point(
+        &self,
+        version: Option<u64>,
+        keys: &[RowKey],
+    ) -> Result<Arc<ForkPoint>> {
+        let stored = self.retry_read(|| self.0.peers.read_shared_head()).await?;
+        let head = &stored.ok_or_else(|| self.create_not_found_error())?.head;
+        // The replay of an earlier version would take the committer's time and memory.
+        if version.is_none()
+            && self.0.peers.can_reach_committer(head)
+            && let Ok(Some(point)) =
+                timeout(COMMITTER_TIMEOUT, self.request_fork_point(head, keys)).await
+        {
+            return Ok(point);
+        }
+        let create_point = async {
+            match version {
+                None => self.create_latest_fork_point(head.state.position, keys).await,
+                Some(version) => {
+                    self.retry_read(|| self.create_named_fork_point(version, keys)).await
+                }
+            }
+        };
+        // The pin needs a committer, and reports why there is none.
+        let claim_role = async {
+            if self.is_known_readable(version) {
+                _ = self.claim_role().await;
+            }
+            Ok(())
+        };
+        Ok(futures::try_join!(create_point, claim_role)?.0)
+    }
+
+    /// Returns `None` if the committer of `head` fails, or stops answering pings.
+    async fn request_fork_point(&self, head: &Head, keys: &[RowKey]) -> Option<Arc<ForkPoint>> {
+        let peers = &self.0.peers;
+        let wait_for_failure = async {
+            while peers.can_reach_committer(head) {
+                peers.ping_committer(head);
+                sleep(BASE_TIMEOUT / 2).await;
+            }
+        };
+        let request =
+            PeerRequest::CreateForkPoint { min_position: head.state.position, keys: keys.to_vec() };
+        tokio::select! {
+            biased;
+            response = peers.call_committer(head, request) => match response?.ok()? {
+                PeerResponse::ForkPoint(point) => Some(point),
+                _ => None,
+            },
+            () = wait_for_failure => None,
+        }
+    }
+
+    /// Returns a fork point at `min_position`, which is published, or after it.
+    #[boxed_future]
+    pub(crate) async fn create_latest_fork_point(
+        &self,
+        min_position: u64,
+        keys: &[RowKey],
+    ) -> Result<Arc<ForkPoint>> {
+        let create_point = || async {
+            let stored = match self.0.heads.get_known_head()? {
+                Some(stored) if stored.head.state.position >= min_position => stored,
+                _ => self.read_existing_head().await?,
+            };
+            let mut latest = self.0.fork_points.latest.lock().await;
+            if let Some((head, point)) = &latest.point
+                && point.position >= min_position
+                && keys.iter().all(|key| point.rows.contains_key(key))
+                && self.0.heads.guard.is_trusted(head)
+            {
+                return Ok(point.clone());
+            }
+            let published = self.0.view.catch_up(stored).await?;
+            let snapshot = self.check_live(published.get_exact_snapshot())?;
+            let point = self.build_fork_point(&snapshot, keys, &mut latest.deltas).await?;
+            latest.point = Some((published.head, point.clone()));
+            Ok(point)
+        };
+        self.retry_read(create_point).await
+    }
+
+    async fn create_named_fork_point(
+        &self,
+        version: u64,
+        keys: &[RowKey],
+    ) -> Result<Arc<ForkPoint>> {
+        let snapshot = self.get_exact_snapshot(Some(version)).await?;
+        let mut deltas = self.0.fork_points.named_version.lock().await;
+        self.build_fork_point(&snapshot, keys, &mut deltas).await
+    }
+
+    /// `snapshot` is exact.
+    async fn build_fork_point(
+        &self,
+        snapshot: &Snapshot,
+        keys: &[RowKey],
+        deltas: &mut DeltaStack,
+    ) -> Result<Arc<ForkPoint>> {
+        let stored = self.0.heads.get_known_head()?;
+        let head = &stored.ok_or_else(|| self.create_not_found_error())?.head;
+        let namer = FileNamer { owner: self.name().owner(), sequence: head.get_file_sequence() };
+        let (version, position) = (snapshot.version(), snapshot.position());
+        let ((), cells, commit_id) = futures::try_join!(
+            deltas.write_changes(snapshot, &namer, head.state.control.bounds.min_file_sequence),
+            try_join_all(keys.iter().map(|(tree, key)| snapshot.get(*tree, key))),
+            self.find_commit_id(version)
+        )?;
+        let (trees, shared_files) = deltas.list_runs(snapshot);
+        let rows = keys.iter().cloned().zip(cells.into_iter().map(|cell| cell?.value)).collect();
+        Ok(Arc::new(ForkPoint { version, commit_id, trees, rows, position, shared_files }))
+    }
+}

@@ -33,7 +33,7 @@ than the store. An entry in the member list is the same proof, since the origina
 
 A small commit makes 6 calls (counted at 500 commits/s). With the prototypes' costs that is about 0.5 ms of decoding on the owners, spread over all servers. Its
 latency cannot fall below two puts, 107 / 184 ms. On the full graph the committer still used 1.5 to 1.7 ms a commit, so two threads end near 1,000 commits/s. Its profile is flat: the
-kernel has 28%, half of that in wake-ups, the allocator 12%, the tables 9%, and decompression 1%. No tuning of the lookups reaches 3,000/s from there; they must leave the committer.
+kernel has 28%, half of that in wake-ups, the allocator 12%, the tables 9%, and decompression 1%. No tuning of the lookups reaches 3,000/s from there; they must leave the committer. With replicas that make them (da14c072), single runs gave 109 / 186 ms at 1,000/s, and 120 / 198 ms at 3,000/s without reads.
 
 ## Measurements
 
@@ -68,7 +68,7 @@ Each later change by itself:
 | Blocks are loaded sooner, on a hundredth of the graph with 256 MiB at 1,500/s, where 7664467 needs 0.52 and 0.55 | 0.65, 0.71 | 0.52 |
 | The same at 500/s as above. Two of the later runs had a p99 above 1 s, while the machine's load doubled | 0.62, 0.65, 0.62 | 0.66, 0.61, 0.55 |
 
-Decoding only the keys, the cheaper handshake, the limit on chunk loads and the cost of a follower's miss were not measured by themselves.
+Decoding only the keys, the cheaper handshake, the limit on chunk loads and the two changes to the limit on reads were not measured by themselves.
 
 ## Wrong guesses
 
@@ -76,6 +76,7 @@ Decoding only the keys, the cheaper handshake, the limit on chunk loads and the 
   kept calling, and was slower than without a shared cache.
 - **Eight loads for each owner is a small number.** 400 owners then had up to 3,200 MiB in flight. The p99 of commits was 2.4 to 2.8 s in the first 5 s. Such a backlog
   makes a new committer limit reads to 200 a second, which is the probable cause of the slow reads above. Followers also counted each miss as 1.5 ms of CPU, which let any queue lower that limit.
+  Now the first rule ignores the misses that an owner answers, and the second counts them as 0.15 ms.
 - **An owner that answers probes works.** One without a route to the store does not. With two of three servers in that state, most calls hung, the hedge budget emptied, and
   the p99 was 20 s. Now an owner declines misses while its loads are stalled, and a successful fallback earns a token.
 

@@ -36,7 +36,7 @@ struct State {
     appointments: Appointments,
     progress: ProgressMonitor,
     version: u64,
-    /// The cache misses of the process at the start of the epoch.
+    /// The unshared cache misses of the process at the start of the epoch.
     first_miss_count: u64,
 }
 
@@ -57,7 +57,8 @@ impl Coordinator {
         let (version, sequence) =
             self.heads.get_latest().map_or((0, 0), |it| (it.head.state.version, it.head.sequence));
         let (epoch, has_pending_requests) = (committer.get_epoch(), committer.count_pending() > 0);
-        let count_misses = || self.heads.scope.context.tables.get_cache_statistics().miss_count;
+        // Reads fill a shared cache for the committer too, so its misses there are no reason to stop them.
+        let count_misses = || self.heads.scope.context.tables.count_unshared_misses();
         let mut state = MutexGuard::map(self.state.lock(), |state| {
             state.take_if(|state| state.appointments.get_epoch_sequence() < epoch.sequence);
             state.get_or_insert_with(|| {

@@ -89,8 +89,7 @@ impl LoadMeter {
 /// Returns the cost of all cache misses of this process so far, in microseconds.
 fn estimate_miss_us(tables: &TableStore) -> u64 {
     let miss_count = tables.get_cache_statistics().miss_count;
-    let shared = tables.get_shared_cache_statistics();
-    let peer_count = shared.call_count.saturating_sub(shared.fallback_count).min(miss_count);
+    let peer_count = miss_count.saturating_sub(tables.count_unshared_misses());
     (miss_count - peer_count) * MISS_COST.as_micros() as u64
         + peer_count * PEER_MISS_COST.as_micros() as u64
 }

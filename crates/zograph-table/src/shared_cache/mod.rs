@@ -121,6 +121,13 @@ impl TableStore {
         self.0.shared_cache.get().map(|it| read_counters(&it.counters)).unwrap_or_default()
     }
 
+    /// Estimates how many of this process's cache misses no owner has answered.
+    pub fn count_unshared_misses(&self) -> u64 {
+        let shared = self.get_shared_cache_statistics();
+        let answered_count = shared.call_count.saturating_sub(shared.fallback_count);
+        self.get_cache_statistics().miss_count.saturating_sub(answered_count)
+    }
+
     /// Returns the shared cache, unless this process has nobody to share it with.
     pub(crate) fn find_shared_cache(&self) -> Option<SharedCache> {
         SharedCache::from_tables(self).filter(|cache| cache.group.count_members() > 1)

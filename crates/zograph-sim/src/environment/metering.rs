@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::sleep;
 use zograph::PayloadEvaluator;
-use zograph_commit::{Evaluator, Transaction};
+use zograph_commit::{Evaluator, PrefetchMode, Prefetcher, Transaction};
 use zograph_store::{Backend, ETag, ListPage, Object, Result, Runtime, SwapOutcome};
 use zograph_table::TableStore;
 
@@ -113,5 +113,17 @@ impl Evaluator for MeteredEvaluator {
         let result = PayloadEvaluator.evaluate(payload, transaction).await;
         self.0.charge_work(Work::Evaluation, payload.len());
         result
+    }
+
+    fn get_prefetch_mode(&self, payload: &[u8]) -> Option<PrefetchMode> {
+        PayloadEvaluator.get_prefetch_mode(payload)
+    }
+
+    async fn prefetch(&self, payload: &[u8], prefetcher: &Prefetcher) -> zograph::Result<()> {
+        PayloadEvaluator.prefetch(payload, prefetcher).await
+    }
+
+    fn expire_result(&self, result: &Bytes) -> Option<Bytes> {
+        PayloadEvaluator.expire_result(result)
     }
 }

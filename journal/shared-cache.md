@@ -68,15 +68,16 @@ Each later change by itself:
 | Blocks are loaded sooner, on a hundredth of the graph with 256 MiB at 1,500/s, where 7664467 needs 0.52 and 0.55 | 0.65, 0.71 | 0.52 |
 | The same at 500/s as above. Two of the later runs had a p99 above 1 s, while the machine's load doubled | 0.62, 0.65, 0.62 | 0.66, 0.61, 0.55 |
 
-Decoding only the keys, the cheaper handshake, the limit on chunk loads and the two changes to the limit on reads were not measured by themselves.
+Decoding only the keys, the cheaper handshake, the limit on chunk loads and the change to the limit on reads were not measured by themselves.
 
 ## Wrong guesses
 
 - **A block costs 16 lookups.** That holds for lookups that share a call. A call of its own costs about a third of a block, so a committer whose data fitted its cache
   kept calling, and was slower than without a shared cache.
 - **Eight loads for each owner is a small number.** 400 owners then had up to 3,200 MiB in flight. The p99 of commits was 2.4 to 2.8 s in the first 5 s. Such a backlog
-  makes a new committer limit reads to 200 a second, which is the probable cause of the slow reads above. Followers also counted each miss as 1.5 ms of CPU, which let any queue lower that limit.
-  Now the first rule ignores the misses that an owner answers, and the second counts them as 0.15 ms.
+  makes a new committer limit reads to 200 a second, which is the probable cause of the slow reads above. That rule now ignores the misses that an owner answers.
+- **A follower should count a miss at its new cost,** 0.15 ms instead of 1.5 (b1ac9f57). A branch then gets fewer followers. In `zograph-sim --scenario restart-under-reads --control`,
+  four of five seeds missed their limits, against two of four before, so the change was undone.
 - **An owner that answers probes works.** One without a route to the store does not. With two of three servers in that state, most calls hung, the hedge budget emptied, and
   the p99 was 20 s. Now an owner declines misses while its loads are stalled, and a successful fallback earns a token.
 

@@ -17,14 +17,11 @@ const HOT_KEY_PERCENT: u64 = 15;
 /// What it costs to fetch and decode a block, which happens in another task. Counting it also adds
 /// followers, and so cache, to a branch whose reads miss.
 const MISS_COST: Duration = Duration::from_micros(1500);
-/// The same for a miss that the shared cache answers, for which more followers add no cache.
-const PEER_MISS_COST: Duration = Duration::from_micros(150);
 
 pub(crate) struct LoadMeter {
     tables: TableStore,
     /// The misses of the process until `window_start`.
-    /// The cost of all misses before the present window.
-    miss_us: u64,
+    miss_count: u64,
     window_start: Option<Instant>,
     /// The microseconds of the present window, by affinity key.
     buckets: Vec<u64>,
@@ -38,7 +35,7 @@ pub(super) fn compute_target_millicores(thread_count: usize) -> u32 {
 
 impl LoadMeter {
     pub(super) fn new(tables: TableStore) -> Self {
-        Self { tables, miss_us: 0, window_start: None, buckets: Vec::new(), millicores: 0 }
+        Self { tables, miss_count: 0, window_start: None, buckets: Vec::new(), millicores: 0 }
     }
 
     /// Records a read that took `cpu_time`, and returns whether its key is hot.
@@ -73,23 +70,16 @@ impl LoadMeter {
     pub(super) fn get_millicores(&mut self, now: Instant) -> u32 {
         let elapsed = now - *self.window_start.get_or_insert(now);
         if elapsed >= WINDOW {
-            let miss_us = estimate_miss_us(&self.tables);
-            let new_miss_us = miss_us.saturating_sub(std::mem::replace(&mut self.miss_us, miss_us));
+            let miss_count = self.tables.get_cache_statistics().miss_count;
+            let new_miss_count = miss_count - std::mem::replace(&mut self.miss_count, miss_count);
             let read_us: u64 = self.buckets.drain(..).sum();
             // Other branches and roles cause misses too, so they count only in proportion.
-            let microseconds = read_us + new_miss_us.min(read_us * 10);
+            let microseconds =
+                read_us + (new_miss_count * MISS_COST.as_micros() as u64).min(read_us * 10);
             let millicores = microseconds / elapsed.as_millis() as u64;
             self.millicores = ((u64::from(self.millicores) * 2 + millicores) / 3) as u32;
             self.window_start = Some(now);
         }
         self.millicores
     }
-}
-
-/// Returns the cost of all cache misses of this process so far, in microseconds.
-fn estimate_miss_us(tables: &TableStore) -> u64 {
-    let miss_count = tables.get_cache_statistics().miss_count;
-    let peer_count = miss_count.saturating_sub(tables.count_unshared_misses());
-    (miss_count - peer_count) * MISS_COST.as_micros() as u64
-        + peer_count * PEER_MISS_COST.as_micros() as u64
 }

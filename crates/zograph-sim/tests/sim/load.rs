@@ -90,7 +90,6 @@ fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "of Lookup in")]
 fn failover_does_not_delay_heavy_reads() {
     check_eight_seeds(FailoverUnderReads);
 }
@@ -123,7 +122,6 @@ fn branch_recovers_from_a_failover_under_late_resends() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
 fn high_commit_rate_is_served_from_small_cold_caches() {
     check_scenario(ColdCaches);
 }

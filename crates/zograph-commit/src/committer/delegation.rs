@@ -56,6 +56,8 @@ pub(super) struct ColdWriteQuota {
 struct Replica {
     peer: Arc<Peer>,
     call_count: AtomicUsize,
+    /// The calls that have started since the last one ended.
+    unanswered_count: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -118,14 +120,26 @@ impl ColdWriteQuota {
     }
 }
 
+impl Replica {
+    fn new(peer: Arc<Peer>) -> Arc<Self> {
+        Arc::new(Self { peer, call_count: 0.into(), unanswered_count: 0.into() })
+    }
+
+    /// A paused member slows the other replicas too, since it owns chunks. They keep responding, so
+    /// their load grows linearly with their calls, and its load quadratically.
+    fn estimate_load(&self) -> usize {
+        self.call_count.load(Relaxed) * (1 + self.unanswered_count.load(Relaxed))
+    }
+}
+
 impl Ranking {
-    /// Returns the replica with the fewest calls in flight, so a slow or paused one gets few.
+    /// Returns the replica with the least load, so a slow or paused one gets few.
     fn select_replica(&mut self) -> Option<Arc<Replica>> {
         self.selection_count += 1;
         let responsive = self.replicas.iter().filter(|replica| replica.peer.is_responsive());
         let (_, replica) =
             responsive.take(REPLICA_COUNT).enumerate().min_by_key(|(rank, replica)| {
-                (replica.call_count.load(Relaxed), (rank + self.selection_count) % REPLICA_COUNT)
+                (replica.estimate_load(), (rank + self.selection_count) % REPLICA_COUNT)
             })?;
         Some(replica.clone())
     }
@@ -144,6 +158,7 @@ impl Delegator {
 impl Drop for Delegation {
     fn drop(&mut self) {
         self.replica.call_count.fetch_sub(1, Relaxed);
+        self.replica.unanswered_count.store(0, Relaxed);
     }
 }
 
@@ -166,14 +181,14 @@ impl Committer {
             let (group, mut ranking) = (context.cluster.get_cache_group(), ranking.lock());
             if !Arc::ptr_eq(&ranking.group, &group) {
                 let peers = rank_replicas(&group, self.scope.name()).take(MAX_RANK_COUNT);
-                let create_replica = |peer| Arc::new(Replica { peer, call_count: 0.into() });
                 ranking.replicas =
-                    peers.filter(|peer| !peer.is_local()).cloned().map(create_replica).collect();
+                    peers.filter(|peer| !peer.is_local()).cloned().map(Replica::new).collect();
                 ranking.group = group;
             }
             ranking.select_replica()?
         };
         replica.call_count.fetch_add(1, Relaxed);
+        replica.unanswered_count.fetch_add(1, Relaxed);
         quota.delegation_count.fetch_add(1, Relaxed);
         let (write_id, payload) = (write.write_id.clone(), write.payload.clone());
         let request = PrefetchRequest { epoch: self.epoch, checkpoint, write_id, payload };

@@ -45,6 +45,15 @@ touches is cold: a search of a cached block takes an estimated 25 dependent cach
 | A cache of keys that exist, valid until the tree's next deletion | Not built. Estimated at 5% of the committer; it would also survive merges |
 | Parsing a mutation without serde's buffer if `op` comes first | Not built. Estimated at 8 µs in the sender |
 
+### 40,000 commits a second
+
+Release 0.1.0 had a p99 of 300 ms at that rate, and 0.2.0 has had 1,416 ms. That was not reproduced: no idle machine was available. Side by side at 2,000 a second through
+4 servers, one run, 0.1.0 took 437 µs per commit and `d405a1e` 649 µs. In the committer alone they took 268 and 327 µs. Most of the rest is probably the standbys, which apply the log and,
+in the first 10 s, evaluate nearly every write at that rate. In the profile, validating read sets grew from 2 to 15 samples, because the keys of the counts are reads too.
+
+So the likely cause is saturation, and no single defect. At the 381 and 475 µs above, 40,000 a second need 15 and 19 of the 32 hardware threads, beside the generator and the emulator.
+The test is to run both releases at 30,000 a second: their p99 should then be equal.
+
 ## Replaced files
 
 The guess was right that the hottest file's replacements, 25 a second, are evaluated one after another. But that is harmless at 20 ms each. Three

@@ -1,9 +1,11 @@
 # Where validation reads happen
 
+The first decision kept them on the committer. At ten times the rate it was [revised](#second-decision-replicas).
+
 ## Problem
 
 A small commit checks that the endpoints of six edges exist. With data much larger than the cache,
-about half of those keys are cold, and each is a get. Today the committer makes them all: it evaluates
+about half of those keys are cold, and each is a get. The committer made them all: it evaluates
 requests concurrently, parks one that waits, and fetches all its keys at once. So one process makes
 every cold read of a branch, and the caches of the other servers go unused.
 
@@ -80,3 +82,84 @@ put records and read sets into submitted requests, which are part of the stored 
 
 The limits that remain are the committer's CPU, about 600 such commits a second per core, and its 512
 concurrent gets, about 6,000 commits a second. Both are extrapolated from the run at 1,000.
+
+## Second decision: replicas
+
+### Problem
+
+On the full graph, 1,000 commits a second collapsed to 443. With the shared cache alone they land, but the committer still makes about 7 calls to owners
+for each commit, on two threads, and 3,000 a second collapsed to about 1,040.
+
+### Options
+
+| Design | Assessment |
+|---|---|
+| The sender asks a replica, and then the committer | Not built. Only the committer knows whether it needs help, and credits, attempts and refusals would each get a second hop |
+| **Records:** a replica applies the log, evaluates, and sends the record, the read set, its epoch and its position | Built: the commit "Add an experiment in which replicas send records and read sets", which the next commit reverts |
+| **Entries:** a replica makes the reads in the latest checkpoint and sends the results. The committer evaluates | Chosen |
+
+I first assumed that a replica must apply the log in either design. It need not: all that is cold is in runs, and the committer has everything after a checkpoint in memory.
+So a request names a checkpoint, and the committer uses the results instead of the layers that are no newer. No validation is added, since every read returns what it would
+have returned anyway. The results also serve a second evaluation, and outlast checkpoints, merges and loads. A replica has no head, so it cannot be stale or follow a restored history.
+
+A checkpoint is a few seconds old, and a guard could fail on it before the other reads. So a replica does not evaluate mutations. It lists their reads as the
+[prefetch](prefetch.md) pass does, and makes them in one round with that of the write ID. A query is evaluated, and its reads are recorded.
+
+### Measurements
+
+`commits --scale 0.125 --cache-mib 32 --servers 12 --server-threads 2 --rate 500`, from empty caches, 10 s after 10 s of warm-up, without link-time optimization.
+The designs ran in turn, three times, and the first row four times. Everything shared six hardware threads of a machine with a load average above 50, so the latencies mostly show
+that, and CPU times are high. Every answer was verified. CPU and calls are per commit.
+
+| Commits | Design | Committer's CPU, µs | Its calls to owners | All servers' CPU, ms | p99, ms |
+|---|---|---|--:|---|---|
+| Small | On the committer | 1,297, 1,590, 1,492, 1,389 | 6.6 to 7.3 | 4.0 to 4.8 | 238, 328, 264, 449 |
+| | **Entries** | 766, 740, 848 | 0.5 to 0.7 | 4.7 to 5.2 | 241, 241, 252 |
+| | Records | 589, 700, 755 | 0.6 | 4.5 to 5.8 | 281, 334, 503 |
+| Indexer | On the committer | 2,243, 1,757, 1,765 | 6.5 to 7.6 | 4.5 to 5.3 | 2,373, 558, 778 |
+| | **Entries** | 1,103, 962, 995 | 0.5 to 0.9 | 5.5 to 5.7 | 617, 327, 250 |
+| | Records | 1,874, 2,971, 1,943 | 6.5 to 8.0 | 6.7 to 10.7 | 3,236, 10,886, 953 |
+
+Records save the committer about an eighth on small commits. But a replica's state is one publication old, so the shared counter invalidates every indexer commit, and
+the committer then makes all reads again. That experiment does not send [row updates](row-updates.md). With them it would still lose the commits of a file that has just changed.
+
+Other runs of the chosen design had a p99 of up to 834 ms for small and 1,436 ms for indexer commits, at load averages near 80. Delegation adds a tenth to a fifth to the CPU of all servers,
+since eight caches now hold the popular keys. The first 5 s from empty caches did not improve: 0.4 to 1.1 s at p99 on the committer, and 0.6 to 1.2 s with replicas.
+
+### When to delegate
+
+A token bucket lets the committer make the cold reads of 64 writes a second per thread, so at 100 commits a second nothing is delegated. A limit on the cold evaluations in flight
+was rejected: with lookups of a millisecond, it is reached only when the committer is saturated.
+
+The first bucket charged every cold write alike. On a graph that fits the cache (`--scale 0.01 --cache-mib 1024 --servers 4 --rate 3000`) one write in five had one miss. The committer
+delegated 96% of all writes and so never filled its cache, and the servers used 882 µs per commit instead of 618. A write is now charged by the lookups that it waits for. CACHED_RESULT
+
+A call carries one write. In a batch, every write would wait for the slowest one's get. The replica with the fewest calls in flight is chosen, so a paused one delays only a few writes, with no hedging.
+
+### Lookups that are not needed
+
+| Lookup | Result |
+|---|---|
+| The standbys' evaluations of sampled writes, about 4 of the 11 calls per commit | They stop while the committer delegates |
+| The runs below one whose filter matches | No longer read. A test counts the requests; the gain under load was not measured by itself |
+| The endpoints of an edge that an `update` changes | No longer read |
+| The write ID | Generated IDs start with the time, so the key ranges of old runs exclude them. For random IDs, merged runs have filter partitions of 4 KiB instead of 128. Neither was measured after a long history |
+| The written keys, for the counts | Kept. The counts are in the record, so they cannot be computed later |
+
+### What remains
+
+The committer's profile is flat. Its shares, with 128 MiB of cache:
+
+| Part | 800 small commits/s | 500 indexer commits/s |
+|---|--:|--:|
+| Evaluation | 18% | 33%, of which 9 points scan replaced ranges |
+| Sequencer | 3% | 6% |
+| Decoding the replicas' results | 1% | |
+| System calls | 24% | 14% |
+| Decoding blocks, mostly as one of only 12 owners | 10% | 8% |
+
+Fixed costs and wake-ups fall with the rate. With 3,000 offered, which saturated the six threads, a small commit took the committer 295 µs, and a nearly cached one takes 312 µs.
+So the limit of its two threads is about 6,500 small commits a second. An indexer commit took 788 µs at 1,000 a second, which gives about 2,500; both limits are extrapolated.
+For more, evaluations must leave the commit threads, or the replicas must send records as well as entries.
+
+A branch without a checkpoint cannot delegate, and the committer reads a loaded run itself until the next checkpoint, a few seconds later. An immediate checkpoint would shorten both.

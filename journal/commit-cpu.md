@@ -47,7 +47,8 @@ touches is cold: a search of a cached block takes an estimated 25 dependent cach
 
 ### 40,000 commits a second
 
-Release 0.1.0 had a p99 of 300 ms at that rate, and 0.2.0 has had 1,416 ms. That was not reproduced: no idle machine was available. Side by side at 2,000 a second through
+Release 0.1.0 had a p99 of 300 ms at that rate, and 0.2.0 has had 1,416 ms. One run of `da14c072` landed 32,708 a second with 7.7 cores in the committer, and had a p99 of 2,380 ms. It was not profiled.
+Side by side at 2,000 a second through
 4 servers, one run, 0.1.0 took 437 µs per commit and `d405a1e` 649 µs. In the committer alone they took 268 and 327 µs. Most of the rest is probably the standbys, which apply the log and,
 in the first 10 s, evaluate nearly every write at that rate. In the profile, validating read sets grew from 2 to 15 samples, because the keys of the counts are reads too.
 

@@ -132,9 +132,22 @@ A token bucket lets the committer make the cold reads of 64 writes a second per 
 was rejected: with lookups of a millisecond, it is reached only when the committer is saturated.
 
 The first bucket charged every cold write alike. On a graph that fits the cache (`--scale 0.01 --cache-mib 1024 --servers 4 --rate 3000`) one write in five had one miss. The committer
-delegated 96% of all writes and so never filled its cache, and the servers used 882 µs per commit instead of 618. A write is now charged by the lookups that it waits for. CACHED_RESULT
+delegated 96% of all writes and so never filled its cache, and the servers used 882 µs per commit instead of 618. A write is now charged by the lookups that it waits for. In two further runs none was delegated, and the servers used 512 and 494 µs.
 
-A call carries one write. In a batch, every write would wait for the slowest one's get. The replica with the fewest calls in flight is chosen, so a paused one delays only a few writes, with no hedging.
+A call carries one write. In a batch, every write would wait for the slowest one's get. The least loaded replica is chosen, so a paused one delays only a few writes, with no hedging.
+Counting calls in flight was not enough: a paused member also owns chunks, so the others' calls pile up too, and 21 of 400 calls failed in the simulator. The count is now multiplied by the calls since the last response.
+
+### Full size
+
+960 M rows, 400 servers with 256 MiB of cache, from empty caches, one run each at `da14c072`. That commit precedes the last two changes above.
+
+| Commits a second | p50 / p99, ms | Committer, cores | Refusals, all in the first 10 s |
+|---|---|--:|--:|
+| 1,000 small | 109 / 186 | 0.80; 1.5 with the shared cache alone | 0 |
+| 1,000 indexer | 108 / 180 | 1.22 | 4,077 |
+| 3,000 small, without reads | 120 / 198 | 1.29 | 2,885 |
+
+While the host withheld CPU, the first two rows had a p99 of 4,212 and 1,125 ms, and 3,000 a second beside reads collapsed to 2,484.
 
 ### Lookups that are not needed
 

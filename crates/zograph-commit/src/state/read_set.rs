@@ -23,6 +23,7 @@ pub trait WriteFilter: Send + Sync {
     fn matches_write(&self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> bool;
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 struct KeyRead {
     tree: TreeId,
     /// Indexes `ReadSet::key_bytes`.
@@ -32,12 +33,13 @@ struct KeyRead {
 }
 
 /// The reads of one evaluation. Every check needs [`sort`](Self::sort) to have been called.
-#[derive(Default)]
+#[derive(Default, serde::Serialize, serde::Deserialize)]
 pub(crate) struct ReadSet {
     keys: Vec<KeyRead>,
     /// All keys in one buffer, which saves an allocation per read.
     key_bytes: Vec<u8>,
     ranges: Vec<(TreeId, KeyRange)>,
+    #[serde(skip)]
     filters: Vec<(TreeId, Arc<dyn WriteFilter>)>,
     pub(crate) guards: Vec<GuardCheck>,
     /// Any later commit invalidates the evaluation.
@@ -47,7 +49,7 @@ pub(crate) struct ReadSet {
 }
 
 /// The result of a guard that its client computed from an earlier read of one row.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct GuardCheck {
     /// A hash of the tree and the key.
     pub(crate) row: u64,

@@ -62,7 +62,6 @@ mod peer;
 mod peer_handler;
 mod pins;
 mod reader;
-mod remote_evaluation;
 mod replica;
 mod result_expiry;
 mod retention;

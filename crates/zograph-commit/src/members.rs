@@ -37,7 +37,6 @@ impl Node {
     /// address. A failure is repaired while the process is in use.
     pub async fn join_cluster(&self, zone: Option<String>) {
         let Some(address) = self.options().address.clone() else { return };
-        crate::remote_evaluation::register_handler(self.clone());
         replica::register_handler(&self.context, &self.replica_checkpoints);
         let context = Arc::downgrade(&self.context);
         self.cluster().set_handler::<ReadCacheUse, _>(move |()| {

@@ -98,10 +98,7 @@ impl Default for NodeOptions {
             checkpoint_intent_count: 128,
             max_pending_requests: 24_576,
             max_logged_commit_bytes: 4 << 20,
-            cold_writes_per_thread_second: std::env::var("ZOGRAPH_EXPERIMENT_QUOTA")
-                .ok()
-                .and_then(|it| it.parse().ok())
-                .unwrap_or(64),
+            cold_writes_per_thread_second: 64,
             publishing: PublishOptions::default(),
             forwards_reads: true,
             thread_pools: None,

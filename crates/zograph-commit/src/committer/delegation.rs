@@ -12,13 +12,9 @@ use zograph_cluster::{CacheGroup, Peer, Priority, WorkContext};
 use zograph_table::MemoryClass;
 
 use super::Committer;
-use super::evaluation::{Evaluation, QueuedRequest};
-use super::sequencer::Input;
+use super::evaluation::QueuedRequest;
 use crate::flow::SizeClass;
-use crate::format::{LogState, Record};
-use crate::remote_evaluation::{self, EvaluateWrite};
 use crate::replica::{PREFETCH_TIMEOUT, PrefetchRequest, PrefetchWrite, rank_replicas};
-use crate::state::Meter;
 use crate::{Counter, Snapshot};
 
 /// Writes are spread over this many responsive replicas, chosen among `MAX_RANK_COUNT` members.
@@ -211,34 +207,6 @@ impl Committer {
             let (context, start) = (&committer.scope.context, Instant::now());
             let work = WorkContext::new(Priority::Commit, CALL_TIMEOUT);
             let Delegation { replica, request } = &delegation;
-            if *remote_evaluation::IS_ENABLED
-                && queued.request.get_cost().class == SizeClass::Small
-                && let Some(head) = committer.heads.get_latest()
-            {
-                let name = committer.scope.name().to_string();
-                let request = (name, head.bytes.clone(), head.etag.clone(), queued.request.clone());
-                let response =
-                    context.cluster.call::<EvaluateWrite>(&replica.peer, work, &request).await;
-                drop((delegation, permit));
-                queued.was_delegated = true;
-                let meter = Meter::new(context.tables.memory().clone());
-                if let Ok(Some((epoch, [position, version, revision], commit, changes, reads))) =
-                    response
-                    && epoch == committer.epoch
-                    && let control = head.head.state.control.clone()
-                    && control.revision == revision
-                    && let base = (LogState { position, version, time_ms: 0, control })
-                    && let record = (Record { commit: Some(commit), changes, ..Record::default() })
-                    && let Some(evaluation) = Evaluation::from_replica(base, record, reads, meter)
-                {
-                    committer.scope.increment_counter(Counter::DelegatedWrites);
-                    let _ = committer.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
-                } else {
-                    committer.scope.increment_counter(Counter::FailedDelegations);
-                    committer.queue_request(queued, None);
-                }
-                return;
-            }
             let response =
                 context.cluster.call::<PrefetchWrite>(&replica.peer, work, request).await;
             drop((delegation, permit));

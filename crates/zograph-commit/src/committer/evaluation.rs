@@ -76,27 +76,6 @@ pub(super) struct Evaluation {
 }
 
 impl Evaluation {
-    pub(super) fn from_replica(
-        base: LogState,
-        record: Record,
-        reads: ReadSet,
-        meter: Meter,
-    ) -> Option<Self> {
-        let result = record.commit.as_ref()?.result.clone();
-        Some(Self {
-            base,
-            validity: Validity::Valid,
-            outcome: Ok(Receipt { version: 0, replayed: false, result }),
-            rows: PreparedRows::from_record(&record).ok()?,
-            record,
-            reads,
-            row_updates: Vec::new(),
-            lease_request: None,
-            depends_on_control: false,
-            meter: Arc::new(meter),
-        })
-    }
-
     /// Whether a fault has ended the evaluation, so that it says nothing about any state.
     pub(super) fn is_fault(&self) -> bool {
         self.outcome.as_ref().is_err_and(|error| error.code.is_fault())

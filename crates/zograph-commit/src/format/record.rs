@@ -22,7 +22,7 @@ pub struct Record {
 }
 
 /// What the write-ID index and the commit log keep of a commit.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug)]
 pub struct CommitInfo {
     pub write_id: String,
     pub digest: [u8; 16],
@@ -36,7 +36,7 @@ pub struct CommitInfo {
 }
 
 /// Row changes of one tree, kept encoded so that memtables can share one buffer.
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Changes {
     pub tree: TreeId,
     /// Concatenated `(key, optional value)` pairs in key order.

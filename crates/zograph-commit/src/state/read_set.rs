@@ -23,7 +23,6 @@ pub trait WriteFilter: Send + Sync {
     fn matches_write(&self, tree: TreeId, key: &[u8], value: Option<&[u8]>) -> bool;
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
 struct KeyRead {
     tree: TreeId,
     /// Indexes `ReadSet::key_bytes`.
@@ -33,13 +32,12 @@ struct KeyRead {
 }
 
 /// The reads of one evaluation. Every check needs [`sort`](Self::sort) to have been called.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[derive(Default)]
 pub(crate) struct ReadSet {
     keys: Vec<KeyRead>,
     /// All keys in one buffer, which saves an allocation per read.
     key_bytes: Vec<u8>,
     ranges: Vec<(TreeId, KeyRange)>,
-    #[serde(skip)]
     filters: Vec<(TreeId, Arc<dyn WriteFilter>)>,
     pub(crate) guards: Vec<GuardCheck>,
     /// Any later commit invalidates the evaluation.
@@ -49,7 +47,7 @@ pub(crate) struct ReadSet {
 }
 
 /// The result of a guard that its client computed from an earlier read of one row.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct GuardCheck {
     /// A hash of the tree and the key.
     pub(crate) row: u64,

@@ -47,6 +47,6 @@ fn decodes_an_object_of_format_1() {
 
 #[test]
 fn reports_a_newer_format_version() {
-    let expected = StoreError::UnsupportedFormat { key: "key".into(), format_version: 3 };
-    assert_eq!(decode_object::<u8>("key", &append_checksum(b"ZOGR\x03\x00\x07")), Err(expected));
+    let expected = StoreError::UnsupportedFormat { key: "key".into(), format_version: 4 };
+    assert_eq!(decode_object::<u8>("key", &append_checksum(b"ZOGR\x04\x00\x07")), Err(expected));
 }

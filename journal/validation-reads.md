@@ -176,3 +176,10 @@ So the limit of its two threads is about 6,500 small commits a second. An indexe
 For more, evaluations must leave the commit threads, or the replicas must send records as well as entries.
 
 A branch without a checkpoint cannot delegate, and the committer reads a loaded run itself until the next checkpoint, a few seconds later. An immediate checkpoint would shorten both.
+
+## A quota by lookups was undone
+
+b3e00c0f charged a cold write by its number of lookups, so that a committer whose cache can hold the graph fills it. A new committer then made more cold reads itself.
+`zograph-sim --scenario failover-under-reads` missed its limit with it on seed 0, and on 4 of 8 seeds in a build without 2d531956. Without it, 0 of 8 missed, so it was reverted.
+
+`--scenario restart-under-reads --control` misses its limits on 6 of 8 seeds with both changes, and without either one. Reads saturate the three shared cores first. That is still open.

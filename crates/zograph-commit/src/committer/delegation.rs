@@ -31,11 +31,9 @@ const CALL_TIMEOUT: Duration = PREFETCH_TIMEOUT.saturating_add(Duration::from_mi
 
 /// The committer may use the quota of this many nanoseconds in one burst.
 const BURST_NS: u64 = 250_000_000;
-/// An evaluation that waits for fewer lookups counts as that fraction of a cold write.
-const LOOKUPS_PER_COLD_WRITE: u64 = 8;
-/// This many evaluations without a cold read earn one cold write. A call to a replica costs about as
-/// much as one cold lookup, so a committer whose cache holds most keys makes no call at any rate.
-const WARM_COUNT_PER_COLD_WRITE: u64 = 4;
+/// This many evaluations without a cold read earn one with cold reads. So a committer whose cache
+/// holds nearly everything makes no call at any rate.
+const WARM_COUNT_PER_COLD_WRITE: u64 = 16;
 /// This many delegated writes use the quota of one cold write, since the committer's cache has fewer
 /// hits the less it reads. A cold write costs at most `MAX_COST_FACTOR` times its normal part.
 const DELEGATION_COUNT_PER_COLD_WRITE: u64 = 4;
@@ -101,18 +99,16 @@ impl ColdWriteQuota {
         self.delegation_count.load(Relaxed) > 0 && self.is_exhausted()
     }
 
-    /// Counts an evaluation that had no results of a replica, and waits for `lookup_count` lookups.
-    pub(super) fn record_evaluation(&self, lookup_count: usize) {
+    /// Counts an evaluation that had no results of a replica.
+    pub(super) fn record_evaluation(&self, is_cold: bool) {
         let interval_ns = self.interval_ns.unwrap_or(0);
         let (used_until_ns, now_ns) = (self.used_until_ns.load(Relaxed), self.read_clock_ns());
-        if lookup_count > 0 {
-            let lookup_count = LOOKUPS_PER_COLD_WRITE.min(lookup_count as u64);
-            let cost_ns = interval_ns * lookup_count / LOOKUPS_PER_COLD_WRITE;
+        if is_cold {
             let factor =
                 1 + self.delegation_count.swap(0, Relaxed) / DELEGATION_COUNT_PER_COLD_WRITE;
             // A committer without replicas exceeds the quota, and must not accumulate a debt.
             let start_ns = used_until_ns.clamp(now_ns, now_ns + BURST_NS);
-            self.used_until_ns.store(start_ns + cost_ns * factor.min(MAX_COST_FACTOR), Relaxed);
+            self.used_until_ns.store(start_ns + interval_ns * factor.min(MAX_COST_FACTOR), Relaxed);
         } else if used_until_ns > now_ns {
             let refund_ns = interval_ns / WARM_COUNT_PER_COLD_WRITE;
             self.used_until_ns.store(used_until_ns.saturating_sub(refund_ns), Relaxed);
@@ -235,9 +231,9 @@ impl Committer {
 mod tests {
     use super::*;
 
-    /// Offers `rate` writes a second for 10 s, of which every `cold_period`th waits for
-    /// `lookup_count` lookups. Returns the number that the committer evaluates without a replica.
-    async fn count_local_writes(rate: u32, cold_period: u32, lookup_count: usize) -> u32 {
+    /// Offers `rate` writes a second for 10 s, of which every `cold_period`th is cold. Returns the
+    /// number that the committer evaluates without a replica.
+    async fn count_local_writes(rate: u32, cold_period: u32) -> u32 {
         let (quota, mut local_count) = (ColdWriteQuota::new(128), 0);
         for _ in 0..10 * rate {
             tokio::time::advance(Duration::from_secs(1) / rate).await;
@@ -245,11 +241,7 @@ mod tests {
                 quota.delegation_count.fetch_add(1, Relaxed);
             } else {
                 local_count += 1;
-                quota.record_evaluation(if local_count % cold_period == 0 {
-                    lookup_count
-                } else {
-                    0
-                });
+                quota.record_evaluation(local_count % cold_period == 0);
             }
         }
         local_count
@@ -257,10 +249,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_high_rate_of_cold_writes_is_delegated() {
-        assert_eq!(count_local_writes(125, 1, 30).await, 1250);
-        assert_eq!(count_local_writes(10_000, 20, 30).await, 100_000);
-        assert_eq!(count_local_writes(10_000, 3, 2).await, 100_000);
-        let local_count = count_local_writes(1000, 1, 30).await;
+        assert_eq!(count_local_writes(125, 1).await, 1250);
+        assert_eq!(count_local_writes(10_000, 20).await, 100_000);
+        let local_count = count_local_writes(1000, 1).await;
         assert!((160..220).contains(&local_count), "{local_count} local writes");
     }
 }

@@ -328,8 +328,7 @@ impl Committer {
                 let evaluation = evaluating.try_finish();
                 let is_cold = evaluation.is_none() && !evaluating.is_heavy();
                 if !queued.was_delegated {
-                    let lookup_count = evaluating.meter.count_pending_lookups().max(1);
-                    self.delegator.quota.record_evaluation(if is_cold { lookup_count } else { 0 });
+                    self.delegator.quota.record_evaluation(is_cold);
                 }
                 if let Some(evaluation) = evaluation {
                     permit.send(Input::Evaluated(queued, evaluation));

@@ -37,8 +37,6 @@ pub(crate) struct Meter {
     slice_end: AtomicUsize,
     /// Ends the evaluation as `Throttled` at its next poll.
     pub(crate) is_shed: AtomicBool,
-    /// The lookups that have started and not completed.
-    pending_lookup_count: AtomicUsize,
     used_bytes: AtomicUsize,
     /// The size of `reservation`, which can be read without its lock.
     reserved_bytes: AtomicUsize,
@@ -51,20 +49,10 @@ fn increase(counter: &AtomicUsize, amount: usize) {
 
 impl Meter {
     pub(crate) fn new(budget: MemoryBudget) -> Self {
-        let (work_units, is_shed, pending_lookup_count, used_bytes, reserved_bytes) =
-            Default::default();
+        let (work_units, is_shed, used_bytes, reserved_bytes) = Default::default();
         let slice_end = MAX_LIGHT_WORK_UNITS.into();
         let reservation = budget.create_reservation(MemoryClass::SmallWrite).into();
-        Self {
-            budget,
-            work_units,
-            slice_end,
-            is_shed,
-            pending_lookup_count,
-            used_bytes,
-            reserved_bytes,
-            reservation,
-        }
+        Self { budget, work_units, slice_end, is_shed, used_bytes, reserved_bytes, reservation }
     }
 
     pub(crate) fn add_work(&self, work_units: usize) {
@@ -74,18 +62,6 @@ impl Meter {
     /// Counts the work of copying `byte_count`.
     pub(crate) fn add_bytes(&self, byte_count: usize) {
         self.add_work(byte_count / BYTES_PER_WORK_UNIT);
-    }
-
-    pub(super) fn begin_lookup(&self) {
-        increase(&self.pending_lookup_count, 1);
-    }
-
-    pub(super) fn end_lookup(&self) {
-        self.pending_lookup_count.store(self.count_pending_lookups().saturating_sub(1), Relaxed);
-    }
-
-    pub(crate) fn count_pending_lookups(&self) -> usize {
-        self.pending_lookup_count.load(Relaxed)
     }
 
     /// Whether the evaluation must leave the threads of the committer.

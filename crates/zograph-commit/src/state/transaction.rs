@@ -826,9 +826,7 @@ impl Transaction {
         if let Some(cell) = self.prefetched.get().and_then(find_cell) {
             return Ok(cell);
         }
-        self.meter.iter().for_each(|meter| meter.begin_lookup());
         let cell = self.snapshot.get_cell(tree, key, needs_value).await?;
-        self.meter.iter().for_each(|meter| meter.end_lookup());
         if let Some(results) = self.get_recorder() {
             let key = Bytes::copy_from_slice(key);
             let _ = results.insert_cell(self.meter.as_ref(), tree, key, cell.clone(), needs_value);

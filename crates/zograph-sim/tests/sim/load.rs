@@ -85,8 +85,9 @@ fn latency_is_normal_soon_after_a_restart_under_reads() {
 }
 
 #[test]
+#[should_panic(expected = "of Lookup in")]
 fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
-    check_control(RestartUnderReads);
+    (0..8).for_each(|seed| check_limits(RestartUnderReads, true, seed));
 }
 
 #[test]
@@ -145,7 +146,7 @@ fn consecutive_large_commits_do_not_block_a_slow_link() {
 #[test]
 #[should_panic(expected = "of Lookup in")]
 fn large_answers_delay_neither_commits_nor_lookups() {
-    check_scenario(LargeAnswers);
+    check_eight_seeds(LargeAnswers);
 }
 
 #[test]

@@ -62,3 +62,6 @@ With the shared cache alone, the committer's profile was flat: 22 to 28% in the 
 At `da14c072` the most frequent refusal of every run with reads was that of the limit on reads, although no follower used over 0.4 cores in the undisturbed runs.
 One run of 2,000 queries/s without aggregations had lookups of 27 / 85 and traversals of 28 / 95. One run of 40,000 commits/s through 16 servers on 1 M rows
 landed 32,708 a second at 318 / 2,380, with 7.7 cores in the committer.
+
+At `374f93a5`, which limits the chunks that load at once and counts a follower's misses differently, block gets at 1,000 commits/s rose from 0.04 to 0.18 a commit,
+and the read p99 from 1 s (one run) to 5 s. At 100 commits/s the read p99 fell from 1 s to 76 and 91 ms in two of three runs. The changes were not measured separately.

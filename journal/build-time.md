@@ -17,3 +17,14 @@ The attribute is on non-generic functions that other modules await. Lookups, sca
 It turns the body into an `async move` block, which drops unnamed arguments early, so functions with such an argument were left alone.
 
 The profile `quick` omits cross-crate LTO for experiments.
+
+## Result
+
+One run each of `cargo build --release --bin zograph` on 32 cores, without downloads:
+
+| Commit | Wall time | CPU time | Binary | Beside it |
+|---|--:|--:|--:|---|
+| 7664467 | 219 s | 45 min | 118 MB | A build of `zograph-bench` at the lowest priority |
+| `374f93a5` | 247 s | Not measured | 95 MB | An index build on about one core |
+
+The binary is a fifth smaller, but these runs show no gain in time. The second run's CPU figure included an import that ended meanwhile, and was discarded.

@@ -75,3 +75,8 @@ The files of the five jobs went from 5,191 lines to 5,121, and `rebase/` has 934
 The plan was that the loop would also own schema translation, constraints, index entries and counts. It does not. The policies correct their plans in
 three representations: a load writes patch runs, an update writes through a `Graph`, and a merge keeps changes in its payload. The next step is to move loads
 and merges to the representation of updates, where `Graph` maintains indexes and constraints.
+
+## Waiting writes by size class
+
+The first limit on the writes that wait for a lease counted large ones against the queue of small ones. A few file imports filled it, and
+`test_large_import_does_not_stop_indexers` got 36 refusals. Each class now has its own limit. On a server with few threads, waiting large writes can fill their queue.

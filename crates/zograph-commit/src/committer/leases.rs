@@ -10,12 +10,14 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::reservations::Ticket;
+use crate::flow::{Cost, MAX_COST_UNITS, PerClass};
 use crate::format::JobId;
 use crate::{MAX_LEASE_DURATION, Write};
 
-/// Waiting writes occupy the committer's queue. Beyond this cost, a quarter of the smallest queue,
-/// they are refused instead, so that writes of other keys are still admitted.
-const MAX_WAITING_UNITS: usize = 1024;
+/// Waiting writes occupy the committer's queue. Beyond this cost they are refused instead, so that
+/// writes of other keys are still admitted: a quarter of the smallest queue of small writes, and of
+/// the largest queue of large ones.
+const MAX_WAITING_UNITS: PerClass<usize> = PerClass([1024, 4 * MAX_COST_UNITS]);
 
 struct Lease {
     write_id: String,
@@ -24,7 +26,7 @@ struct Lease {
     deadline: Instant,
     /// A write with `write_id` has the lease's ticket and is not decided. The lease cannot end then.
     is_in_use: bool,
-    waiting_units: usize,
+    waiting_units: PerClass<usize>,
 }
 
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl Leases {
             started_at: now,
             deadline: now,
             is_in_use: false,
-            waiting_units: 0,
+            waiting_units: PerClass::default(),
         });
         let elapsed = now - lease.started_at;
         lease.deadline =
@@ -70,11 +72,11 @@ impl Leases {
         ticket
     }
 
-    /// Counts a request of `units` that waits for `holder`. Returns false if it must be refused.
-    pub(super) fn admit_waiter(&mut self, holder: Ticket, units: usize) -> bool {
+    /// Counts a request of `cost` that waits for `holder`. Returns false if it must be refused.
+    pub(super) fn admit_waiter(&mut self, holder: Ticket, cost: Cost) -> bool {
         let Some(lease) = self.0.get_mut(&holder) else { return true };
-        let has_room = lease.waiting_units < MAX_WAITING_UNITS;
-        lease.waiting_units += units;
+        let has_room = lease.waiting_units[cost.class] < MAX_WAITING_UNITS[cost.class];
+        lease.waiting_units[cost.class] += cost.units;
         has_room
     }
 

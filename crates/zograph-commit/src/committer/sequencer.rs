@@ -177,7 +177,7 @@ impl Sequencer {
             let Evaluation { record, rows, .. } = &evaluation;
             if let Some(holder) = self.reservations.find_holder(queued.ticket, record, rows) {
                 self.committer.scope.increment_counter(Counter::ReservationWaits);
-                if !self.leases.admit_waiter(holder, queued.request.get_cost().units) {
+                if !self.leases.admit_waiter(holder, queued.request.get_cost()) {
                     let message = "many writes wait for a job that is about to commit their rows";
                     evaluation.decline(Error::new(ErrorCode::Throttled, message));
                     return self.finish_request(queued, evaluation);

@@ -291,7 +291,7 @@ impl Branch {
     }
 
     /// Waits a bounded time for a checkpoint that has started, and returns the state after it.
-    pub(crate) async fn read_state_after_checkpoint(&self) -> Result<Snapshot> {
+    pub async fn read_state_after_checkpoint(&self) -> Result<Snapshot> {
         let (_, mut snapshot) = self.read_state().await?;
         let sealed_position = snapshot.get_control().sealed_position;
         for _ in 0..POLLS_PER_CHECKPOINT_REQUEST {
@@ -318,7 +318,7 @@ impl Branch {
         if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
     }
 
-    pub(crate) fn create_not_found_error(&self) -> Error {
+    pub fn create_not_found_error(&self) -> Error {
         self.0.scope.create_not_found_error()
     }
 
@@ -397,7 +397,7 @@ impl Branch {
     }
 
     /// Like [`read_head`](Self::read_head), but a name that has never been used is an error.
-    pub(crate) async fn read_existing_head(&self) -> Result<Arc<StoredHead>> {
+    pub async fn read_existing_head(&self) -> Result<Arc<StoredHead>> {
         self.read_head().await?.ok_or_else(|| self.create_not_found_error())
     }
 

@@ -189,7 +189,7 @@ impl Job {
 
     /// Like [`set_progress`](Self::set_progress), but returns once the head has `phase`. It fails
     /// unless the job is open.
-    pub(crate) async fn publish_phase(&self, phase: &str, timeout: Duration) -> Result<()> {
+    pub async fn publish_phase(&self, phase: &str, timeout: Duration) -> Result<()> {
         let progress = JobProgress { phase: phase.to_owned(), ..JobProgress::default() };
         *self.progress.lock() = Some(progress.clone());
         self.branch.renew_job(self.id(), timeout, Some(progress)).await

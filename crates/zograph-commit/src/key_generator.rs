@@ -122,7 +122,7 @@ async fn reserve_range(store: Store, min_key: u64, length: u64) -> Result<Range<
 
 /// Raises the counter of `destination` to that of `source`. It then exceeds the generated keys of
 /// every head of `source` that was read before this call.
-pub(crate) async fn copy_key_counter(source: &Store, destination: &Store) -> Result<()> {
+pub async fn copy_key_counter(source: &Store, destination: &Store) -> Result<()> {
     let (source_counter, _) = read_counter(source).await?;
     if source_counter > 0 {
         update_counter(destination, |counter| counter.max(source_counter)).await?;

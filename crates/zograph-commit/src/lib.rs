@@ -27,13 +27,11 @@
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `members`, `name_catalog`, `listing` | The public handles |
 //! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
-//! | `collection`, `verification`, `backup` | Deletes, checks and copies the retained objects |
+//! | `maintenance` | What the crate `zograph-maintenance` needs besides the public handles |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
 
-mod backup;
 mod branch;
-mod collection;
 mod committer;
 mod compaction;
 mod context;
@@ -51,6 +49,7 @@ mod jobs;
 mod key_generator;
 mod listing;
 mod log;
+pub mod maintenance;
 mod members;
 mod name;
 mod name_catalog;
@@ -71,13 +70,8 @@ mod state;
 mod statistics;
 mod tokens;
 mod upgrade;
-mod verification;
 
-pub use backup::{BackupOptions, BackupReport};
 pub use branch::Branch;
-pub use collection::{
-    CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,
-};
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::{Evaluator, PrefetchMode};
@@ -108,5 +102,4 @@ pub use state::{
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
 pub use tokens::TOKENS_KEY;
 pub use upgrade::UpgradeReport;
-pub use verification::VerificationReport;
 pub use zograph_cluster::{Lane, Transport, TransportError};

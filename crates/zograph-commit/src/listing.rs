@@ -91,7 +91,7 @@ impl Node {
 
     /// Like [`Self::check_lost_heads`], but makes no request if this node has read a head of a database
     /// that never had format 1.
-    pub(crate) async fn check_heads_of_format_1(&self) -> Result<()> {
+    pub async fn check_heads_of_format_1(&self) -> Result<()> {
         match self.context.identity.get_database_id() {
             Some(id) if !id.is_upgraded() => Ok(()),
             _ => Box::pin(self.check_lost_heads()).await,

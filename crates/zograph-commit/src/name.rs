@@ -13,16 +13,15 @@ use crate::{Error, ErrorCode, Result, compute_digest};
 pub const MAIN_BRANCH: &str = "main";
 
 /// The keys of one object of each branch name.
-pub(crate) struct KeySpace {
+pub struct KeySpace {
     /// Holds the object of `main`, and in formats 1 and 2 those of all names.
     pub(crate) flat_prefix: &'static str,
     /// Holds the others, under one more digit, because stores limit the requests per prefix.
     pub(crate) sharded_prefix: &'static str,
 }
 
-pub(crate) const HEADS: KeySpace =
-    KeySpace { flat_prefix: "heads/", sharded_prefix: "branch-heads/" };
-pub(crate) const MARKERS: KeySpace =
+pub const HEADS: KeySpace = KeySpace { flat_prefix: "heads/", sharded_prefix: "branch-heads/" };
+pub const MARKERS: KeySpace =
     KeySpace { flat_prefix: "branch-names/", sharded_prefix: "branch-markers/" };
 
 impl KeySpace {
@@ -41,7 +40,7 @@ impl KeySpace {
 
     /// Lists the names that have an object, in the order of [`BranchName::get_escaped_name`].
     #[boxed_future]
-    pub(crate) async fn list_names(&self, store: &Store) -> Result<Vec<BranchName>> {
+    pub async fn list_names(&self, store: &Store) -> Result<Vec<BranchName>> {
         let main_key = BranchName::format_key(self.flat_prefix, MAIN_BRANCH);
         let (main, others) = futures::try_join!(
             store.list_page(&main_key, None, 1),
@@ -191,7 +190,7 @@ pub(crate) const LIST_PAGE_SIZE: usize = 1000;
 
 /// Lists the names that have an object directly under `prefix`, in key order.
 #[boxed_future]
-pub(crate) async fn list_names(store: &Store, prefix: &str) -> Result<Vec<BranchName>> {
+pub async fn list_names(store: &Store, prefix: &str) -> Result<Vec<BranchName>> {
     let objects = store.list(prefix).await?;
     Ok(objects.iter().filter_map(|object| BranchName::parse_key(prefix, &object.key)).collect())
 }

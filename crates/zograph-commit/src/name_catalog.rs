@@ -16,7 +16,7 @@ const MAX_ENTRIES_PER_REQUEST: usize = 1000;
 
 /// Chooses entries of the catalog.
 #[derive(Clone, Copy)]
-pub(crate) enum NameSelection<'a> {
+pub enum NameSelection<'a> {
     /// Up to `limit` active names after `after`.
     Active { after: Option<&'a str>, limit: usize },
     /// The names that may have readable versions.
@@ -58,7 +58,7 @@ impl Snapshot {
 impl Node {
     /// Returns the entries of `selection`, without `main`; `None` if the catalog is not complete yet.
     #[boxed_future]
-    pub(crate) async fn read_catalog<'a>(
+    pub async fn read_catalog<'a>(
         &'a self,
         selection: NameSelection<'a>,
     ) -> Result<Option<Vec<NameEntry>>> {
@@ -80,7 +80,7 @@ impl Node {
     /// Like [`read_catalog`](Self::read_catalog), with `main`, and in the order of listings. Without a
     /// complete catalog, every stored name counts as active.
     #[boxed_future]
-    pub(crate) async fn select_names<'a>(
+    pub async fn select_names<'a>(
         &'a self,
         selection: NameSelection<'a>,
     ) -> Result<Vec<NameEntry>> {
@@ -113,7 +113,7 @@ impl Node {
     /// Enters the names from before the upgrade to format 3, unless that has been done. Any name
     /// that the listing misses is newer, and has entered by itself.
     #[boxed_future]
-    pub(crate) async fn complete_catalog(&self) -> Result<()> {
+    pub async fn complete_catalog(&self) -> Result<()> {
         let main = self.get_branch(MAIN_BRANCH)?;
         if main.read_system_trees(|it| async move { it.has_complete_catalog().await }).await? {
             return Ok(());

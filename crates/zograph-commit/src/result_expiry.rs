@@ -72,7 +72,7 @@ impl Branch {
 
     /// Erases the expired results of a deleted branch, which nobody compacts.
     #[boxed_future]
-    pub(crate) async fn erase_results_of_deleted_branch(&self, snapshot: &Snapshot) -> Result<()> {
+    pub async fn erase_results_of_deleted_branch(&self, snapshot: &Snapshot) -> Result<()> {
         let erased_position = snapshot.get_row(SETTING_TREE, &ERASED_POSITION_KEY).await?;
         for layer in snapshot.get_layers(WRITE_ID_TREE) {
             if let Layer::Run(run) = layer

@@ -80,7 +80,7 @@ impl Branch {
 
 impl Snapshot {
     /// The setting of the branch itself.
-    pub(crate) async fn read_retention(&self) -> Result<Option<Duration>> {
+    pub async fn read_retention(&self) -> Result<Option<Duration>> {
         Ok(self.get_row(SETTING_TREE, &RETENTION_KEY).await?.flatten())
     }
 
@@ -138,7 +138,7 @@ impl Node {
     /// Returns `None`, and raises nothing, unless the retention is certain to be at most `period`.
     ///
     /// `min_position` and `min_version` must be those of one checkpoint.
-    pub(crate) async fn raise_bounds(
+    pub async fn raise_bounds(
         &self,
         branch: &Branch,
         bounds: Bounds,
@@ -164,7 +164,7 @@ impl Node {
     }
 
     /// Returns the retention of a branch that has `setting`.
-    pub(crate) async fn resolve_retention(&self, setting: Option<Duration>) -> Result<Retention> {
+    pub async fn resolve_retention(&self, setting: Option<Duration>) -> Result<Retention> {
         if let Some(period) = setting {
             return Ok(Retention { period, is_inherited: false });
         }

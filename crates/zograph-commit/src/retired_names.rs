@@ -20,7 +20,7 @@ const INTENT_PREFIX: &str = "intents/";
 const LOST_HEAD_PREFIX: &str = "lost-heads/";
 
 /// Declares that the intents of `name` in `store` belong to no head yet, unless it was given up there.
-pub(crate) async fn declare_unpublished_name(store: &Store, name: &str) -> Result<()> {
+pub async fn declare_unpublished_name(store: &Store, name: &str) -> Result<()> {
     if let NameUse::Used = find_name_use(store, &BranchName::new(name)?).await? {
         return Ok(());
     }
@@ -46,7 +46,7 @@ pub(crate) async fn find_name_use(store: &Store, name: &BranchName) -> Result<Na
 }
 
 /// Returns one intent of each name that has had a head and has none. Only the name's hash is known.
-pub(crate) async fn list_retired_names(store: &Store) -> Result<BTreeMap<OwnerId, ObjectInfo>> {
+pub async fn list_retired_names(store: &Store) -> Result<BTreeMap<OwnerId, ObjectInfo>> {
     let mut intents = list_first_intents(store).await?;
     // In this order: a head precedes its intents, and a declaration is deleted after its head's put.
     let declared_names = list_names(store, UNPUBLISHED_NAME_PREFIX).await?;

@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// Leaves the HTTP layer time to answer within 25 s.
-pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
 
 /// Timers that scale with the put latency would spin on a local directory without this minimum.
 const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);

@@ -238,7 +238,7 @@ impl Head {
 
     /// The sequence in the names of new files. Earlier releases could raise the bound above the
     /// sequence of the head.
-    pub(crate) fn get_file_sequence(&self) -> u64 {
+    pub fn get_file_sequence(&self) -> u64 {
         self.sequence.max(self.state.control.bounds.min_file_sequence)
     }
 

@@ -172,7 +172,7 @@ impl IntentIndex {
     }
 
     /// The number of intents that hold positions after `position`.
-    pub(crate) fn count_after(&self, position: u64) -> usize {
+    pub fn count_after(&self, position: u64) -> usize {
         self.list_references().filter(|intent| intent.last_position > position).count()
     }
 
@@ -185,7 +185,7 @@ impl IntentIndex {
     }
 
     /// The part of the index that holds the positions after `after` up to `through`.
-    pub(crate) fn select(&self, after: u64, through: u64) -> Self {
+    pub fn select(&self, after: u64, through: u64) -> Self {
         let mut selection = Self { previous_position: self.previous_position, epochs: Vec::new() };
         let mut previous_position = self.previous_position;
         for intent in self.list_references() {

@@ -77,14 +77,14 @@ impl HeadObject {
 }
 
 /// Whether `bytes` are an intact head of an earlier format, or a seal.
-pub(crate) fn needs_upgrade(bytes: &[u8]) -> bool {
+pub fn needs_upgrade(bytes: &[u8]) -> bool {
     read_format_version("", bytes).is_ok_and(|version| version < FORMAT_VERSION)
         || decode_tagged::<Seal>("", bytes).is_ok()
 }
 
 /// The object that takes the name of a missing staged intent, so that the intent can never become
 /// durable. Every intent is larger, so a listing tells them apart.
-pub(crate) fn encode_void_marker() -> Bytes {
+pub fn encode_void_marker() -> Bytes {
     encode_object(&())
 }
 

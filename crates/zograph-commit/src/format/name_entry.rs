@@ -10,15 +10,15 @@ pub(crate) const CATALOG_COMPLETION_KEY: Bytes = Bytes::from_static(b"complete")
 
 /// What the catalog knows of one name. Of two entries, the greater one wins.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct NameEntry {
-    pub(crate) name: String,
+pub struct NameEntry {
+    pub name: String,
     /// The sequence that starts the epoch of an active name, or that of the vacant head of another.
-    pub(crate) sequence: u64,
-    pub(crate) state: NameState,
+    pub sequence: u64,
+    pub state: NameState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum NameState {
+pub enum NameState {
     /// The head may have any contents.
     Active,
     /// The branch does not exist, and its log ends at `position`.

@@ -112,7 +112,7 @@ pub struct Pin {
 }
 
 impl ChangeRecord {
-    pub(crate) fn encode_key(write_id: &str) -> Bytes {
+    pub fn encode_key(write_id: &str) -> Bytes {
         [b"change/", write_id.as_bytes()].concat().into()
     }
 }
@@ -128,7 +128,7 @@ impl LogEntry {
         CommitId(std::array::from_fn(|index| digest[index]))
     }
 
-    pub(crate) fn encode_key(version: u64) -> Bytes {
+    pub fn encode_key(version: u64) -> Bytes {
         Bytes::copy_from_slice(&(!version).to_be_bytes())
     }
 }

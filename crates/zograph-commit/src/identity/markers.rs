@@ -14,14 +14,14 @@ use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 const MAX_RESERVATION_TRIES: u32 = 12;
 
-pub(crate) const UNPUBLISHED_NAME_PREFIX: &str = "unpublished-names/";
+pub const UNPUBLISHED_NAME_PREFIX: &str = "unpublished-names/";
 
-pub(crate) fn format_unpublished_name_key(name: &str) -> String {
+pub fn format_unpublished_name_key(name: &str) -> String {
     BranchName::format_key(UNPUBLISHED_NAME_PREFIX, name)
 }
 
 /// Deletes the declarations of the names whose markers prove that they have had a head.
-pub(crate) async fn delete_stale_declarations(store: &Store) -> Result<()> {
+pub async fn delete_stale_declarations(store: &Store) -> Result<()> {
     let names = list_names(store, UNPUBLISHED_NAME_PREFIX).await?;
     if names.is_empty() {
         return Ok(());
@@ -71,7 +71,7 @@ pub(crate) async fn agree_on_database_id(
 }
 
 /// An object that does not decode counts as none, since it may be another program's.
-pub(crate) async fn read_marker(store: &Store, name: &BranchName) -> Result<Option<DatabaseId>> {
+pub async fn read_marker(store: &Store, name: &BranchName) -> Result<Option<DatabaseId>> {
     let key = name.format_marker_key();
     match store.get(&key).await {
         Ok(object) => Ok(decode_object(&key, &object.bytes).ok()),

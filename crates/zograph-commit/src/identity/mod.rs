@@ -6,7 +6,7 @@
 
 mod head_guard;
 mod markers;
-pub(crate) mod publication;
+pub mod publication;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -16,11 +16,11 @@ use parking_lot::Mutex;
 use zograph_table::OwnerId;
 
 pub(crate) use head_guard::{Continuity, HeadGuard};
-pub(crate) use markers::{
-    UNPUBLISHED_NAME_PREFIX, agree_on_database_id, delete_stale_declarations,
-    format_unpublished_name_key, read_marker,
+pub(crate) use markers::agree_on_database_id;
+pub use markers::{
+    UNPUBLISHED_NAME_PREFIX, delete_stale_declarations, format_unpublished_name_key, read_marker,
+    register_branch, reserve_database_id,
 };
-pub use markers::{register_branch, reserve_database_id};
 use publication::CopyStatus;
 
 use crate::format::DatabaseId;

@@ -29,7 +29,7 @@ use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 const MAX_CONCURRENT_HEADS: usize = 256;
 
 const PREFIX: &str = "backup/";
-pub(crate) const STATE_KEY: &str = "backup/state";
+pub const STATE_KEY: &str = "backup/state";
 
 /// A part is closed once it exceeds this size.
 const PART_BYTES: usize = 1 << 20;
@@ -38,18 +38,18 @@ const MAX_SWAP_TRIES: u32 = 12;
 
 /// The contents of [`STATE_KEY`]. No two are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct State {
+pub struct State {
     /// Counts the backups.
-    pub(crate) generation: u64,
+    pub generation: u64,
     /// Distinguishes the backups that attempted this generation.
-    pub(crate) nonce: u64,
-    pub(crate) phase: Phase,
+    pub nonce: u64,
+    pub phase: Phase,
     /// The hash of the tokens that this or an earlier backup has written.
-    pub(crate) tokens_hash: Option<u128>,
+    pub tokens_hash: Option<u128>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Phase {
+pub enum Phase {
     /// The backup has committed, and some objects may still have their old contents.
     Publishing {
         part_count: u64,
@@ -62,11 +62,11 @@ pub(crate) enum Phase {
 /// The next contents of a head or of the tokens. Neither ever repeats, so a delayed process cannot
 /// apply this after a later change.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Replacement {
-    pub(crate) key: String,
+pub struct Replacement {
+    pub key: String,
     /// `None` if the object does not exist.
-    pub(crate) old_hash: Option<u128>,
-    pub(crate) bytes: Bytes,
+    pub old_hash: Option<u128>,
+    pub bytes: Bytes,
 }
 
 /// What one process has done for a database that a backup created.
@@ -213,11 +213,11 @@ fn spawn_declaration_cleanup(store: &Store) {
     store.runtime().spawn(cleanup).detach();
 }
 
-pub(crate) fn hash_content(bytes: &[u8]) -> u128 {
+pub fn hash_content(bytes: &[u8]) -> u128 {
     xxh3_128(bytes)
 }
 
-pub(crate) async fn read_optional_object(store: &Store, key: &str) -> Result<Option<Object>> {
+pub async fn read_optional_object(store: &Store, key: &str) -> Result<Option<Object>> {
     match store.get(key).await {
         Err(StoreError::NotFound { .. }) => Ok(None),
         object => Ok(Some(object?)),
@@ -225,7 +225,7 @@ pub(crate) async fn read_optional_object(store: &Store, key: &str) -> Result<Opt
 }
 
 /// `None` until the first backup has committed.
-pub(crate) async fn read_state(store: &Store) -> Result<Option<State>> {
+pub async fn read_state(store: &Store) -> Result<Option<State>> {
     let object = read_optional_object(store, STATE_KEY).await?;
     Ok(object.map(|object| decode_object(STATE_KEY, &object.bytes)).transpose()?)
 }
@@ -234,12 +234,12 @@ fn create_overtaken_error() -> Error {
     Error::new(ErrorCode::Unavailable, "another process has changed the destination")
 }
 
-pub(crate) async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
+pub async fn check_state(store: &Store, expected: Option<State>) -> Result<()> {
     if read_state(store).await? == expected { Ok(()) } else { Err(create_overtaken_error()) }
 }
 
 /// Creates a state with `tokens_hash` where none exists, or over the `damaged` object.
-pub(crate) async fn restore_state(
+pub async fn restore_state(
     store: &Store,
     damaged: Option<Object>,
     tokens_hash: Option<u128>,
@@ -252,7 +252,7 @@ pub(crate) async fn restore_state(
 
 /// Applies all of `replacements`, or none if the state is no longer `previous`.
 #[boxed_future]
-pub(crate) async fn publish(
+pub async fn publish(
     store: &Store,
     previous: Option<State>,
     mut replacements: Vec<Replacement>,
@@ -332,7 +332,7 @@ async fn read_part(store: &Store, state: State, index: u64) -> Result<Vec<Replac
 
 /// Returns a state that is not `Publishing`, after applying the replacements of one that is.
 #[boxed_future]
-pub(crate) async fn complete_publication(store: &Store) -> Result<Option<State>> {
+pub async fn complete_publication(store: &Store) -> Result<Option<State>> {
     loop {
         let state = read_state(store).await?;
         let Some(state @ State { phase: Phase::Publishing { part_count }, .. }) = state else {
@@ -425,7 +425,7 @@ pub(crate) async fn upgrade_state(store: &Store) -> Result<()> {
 impl Replacement {
     /// Returns whether the object has the new contents. If not, it has neither those nor the old.
     #[boxed_future]
-    pub(crate) async fn apply(&self, store: &Store) -> Result<bool> {
+    pub async fn apply(&self, store: &Store) -> Result<bool> {
         for try_index in 0..MAX_SWAP_TRIES {
             let object = read_optional_object(store, &self.key).await?;
             if object.as_ref().is_some_and(|object| object.bytes == self.bytes) {

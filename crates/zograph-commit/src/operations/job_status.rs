@@ -15,12 +15,12 @@ pub const COLLECTION_JOB_KIND: &str = "gc";
 /// Ends the kind of a collection or a verification that covers only the job's own branch.
 pub const SINGLE_BRANCH_SUFFIX: &str = "-branch";
 
-pub(crate) const BACKUP_JOB_KIND: &str = "backup";
-pub(crate) const COPY_PHASE: &str = "copy branches";
+pub const BACKUP_JOB_KIND: &str = "backup";
+pub const COPY_PHASE: &str = "copy branches";
 
 /// The last phase of a backup. Its effect is in another store, where no refusal of the committer can
 /// prevent it, so the job cannot be cancelled in this phase.
-pub(crate) const PUBLICATION_PHASE: &str = "publish heads";
+pub const PUBLICATION_PHASE: &str = "publish heads";
 
 /// What a job will do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,7 +72,7 @@ impl JobRequest {
 
 impl OpenJob {
     /// Whether the job is a backup that is still choosing the heads to copy.
-    pub(crate) fn is_backup_reading_heads(&self) -> bool {
+    pub fn is_backup_reading_heads(&self) -> bool {
         self.kind == BACKUP_JOB_KIND
             && ![COPY_PHASE, PUBLICATION_PHASE].contains(&&*self.progress.phase)
     }

@@ -110,13 +110,13 @@ impl Control {
     }
 
     /// The highest value that `Bounds::min_position` may take.
-    pub(crate) fn get_position_limit(&self) -> u64 {
+    pub fn get_position_limit(&self) -> u64 {
         let positions = self.list_protected_jobs().map(|job| job.position);
         positions.fold(self.get_checkpoint_position(), u64::min)
     }
 
     /// No bound decreases, and none passes the start of an open job or the checkpoint.
-    pub(crate) fn compute_raised_bounds(&self, requested: Bounds) -> Bounds {
+    pub fn compute_raised_bounds(&self, requested: Bounds) -> Bounds {
         let mut bounds = self.bounds;
         if (bounds.min_position + 1..=self.get_position_limit()).contains(&requested.min_position) {
             bounds.min_position = requested.min_position;

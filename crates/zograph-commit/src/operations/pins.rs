@@ -133,7 +133,7 @@ impl Snapshot {
     }
 
     /// Returns the files of the fork point that the pin `id` protects, if it has one.
-    pub(crate) async fn list_shared_files(&self, id: &str) -> Result<Vec<FileId>> {
+    pub async fn list_shared_files(&self, id: &str) -> Result<Vec<FileId>> {
         Ok(self.get_row(PIN_TREE, &encode_files_key(id)).await?.unwrap_or_default())
     }
 

@@ -243,7 +243,7 @@ impl Snapshot {
         if is_system_tree(tree) { self.state.position } else { self.state.version }
     }
 
-    pub(crate) async fn get_row<T: DeserializeOwned>(
+    pub async fn get_row<T: DeserializeOwned>(
         &self,
         tree: TreeId,
         key: &[u8],

@@ -64,7 +64,9 @@ async fn job_that_promotes_a_backup_during_a_slow_head_read_is_reported_as_runni
     let source = start_cluster(1).await.unwrap();
     let copy = Cluster::start_on_empty_store(2, Profile::S3, 3, true, NodeOptions::default());
     let destination = copy.get_node(2).store().clone();
-    source.get_node(0).back_up(destination, Default::default()).await.unwrap();
+    zograph_maintenance::back_up_database(&source.get_node(0), destination, Default::default())
+        .await
+        .unwrap();
     let (owner, observer) = (copy.get_main(0).unwrap(), copy.get_main(1).unwrap());
     observer.read_head().await.unwrap();
     assert!(observer.is_in_backup());

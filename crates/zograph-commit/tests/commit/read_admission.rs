@@ -117,7 +117,12 @@ async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles
 async fn readers_start_a_committer_in_a_restored_database_too() -> Result<()> {
     let source = start_cluster(1).await?;
     let copy = Cluster::start_on_empty_store(8, Profile::S3, 40, true, NodeOptions::default());
-    source.get_node(0).back_up(copy.get_node(0).store().clone(), Default::default()).await?;
+    zograph_maintenance::back_up_database(
+        &source.get_node(0),
+        copy.get_node(0).store().clone(),
+        Default::default(),
+    )
+    .await?;
     (0..40).for_each(|index| copy.get_node(index).set_read_handler(answer_read));
     copy.get_main(0)?.write(create_write("second", "add k0")).await?;
     sleep(Duration::from_secs(10)).await;

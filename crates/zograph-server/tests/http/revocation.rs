@@ -166,11 +166,13 @@ async fn server_on_a_backup_does_not_write_to_it_to_record_the_tokens() {
     let copy = DelayedBackend::create(false);
     let destination = Store::new(copy.clone(), Runtime::seeded(3));
     let node = service.get_database().node();
-    node.back_up(destination.clone(), Default::default()).await.unwrap();
+    zograph_maintenance::back_up_database(node, destination.clone(), Default::default())
+        .await
+        .unwrap();
     let copy_service = open_service(&copy, 4).await;
     call_service(&copy_service, "/v1/log", Value::Null, Some(&secret)).await.into_success();
     sleep(REVOCATION_DELAY).await;
-    node.back_up(destination, Default::default()).await.unwrap();
+    zograph_maintenance::back_up_database(node, destination, Default::default()).await.unwrap();
 }
 
 /// A known issue: a server that polls without interruption does not read `main`.
@@ -202,7 +204,12 @@ async fn verification_reports_damaged_and_lost_tokens() {
     backend.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
     assert!(list_verification_problems(&service).await.contains(TOKENS_KEY));
     let destination = Store::in_memory(Runtime::seeded(3));
-    let result = service.get_database().node().back_up(destination, Default::default()).await;
+    let result = zograph_maintenance::back_up_database(
+        service.get_database().node(),
+        destination,
+        Default::default(),
+    )
+    .await;
     assert_eq!(result.unwrap_err().code, zograph::ErrorCode::Damaged);
 }
 
@@ -212,7 +219,13 @@ async fn backup_that_has_lost_its_tokens_is_not_open() {
     create_token(&service, "root").await;
     let copy = DelayedBackend::create(false);
     let destination = Store::new(copy.clone(), Runtime::seeded(3));
-    service.get_database().node().back_up(destination, Default::default()).await.unwrap();
+    zograph_maintenance::back_up_database(
+        service.get_database().node(),
+        destination,
+        Default::default(),
+    )
+    .await
+    .unwrap();
     copy.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
     assert_eq!(read_anonymously(&open_service(&copy, 4).await).await, 500);
 }

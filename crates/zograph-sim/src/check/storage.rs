@@ -61,7 +61,10 @@ async fn collect_and_list_reachable_keys(database: Database) -> Result<BTreeSet<
     job.run_to_end().await?;
     let mut keys = BTreeSet::new();
     for name in database.node().list_branch_names(None, usize::MAX).await? {
-        keys.extend(database.node().get_branch(name.as_str())?.list_reachable_keys().await?);
+        keys.extend(
+            zograph_maintenance::list_reachable_keys(&database.node().get_branch(name.as_str())?)
+                .await?,
+        );
     }
     Ok(keys)
 }

@@ -35,7 +35,12 @@ impl Session {
         );
         let destination = cluster.connect_backup_store(&server);
         let backup = server.call(|database| async move {
-            database.node().back_up(destination, BackupOptions::default()).await
+            zograph_maintenance::back_up_database(
+                database.node(),
+                destination,
+                BackupOptions::default(),
+            )
+            .await
         });
         let lifetime_ms = random.choose_item(&[20..=5_000, 60_000..=100_000]);
         let outcome = timeout(random.sample_duration(lifetime_ms), backup).await;
@@ -123,7 +128,12 @@ async fn promote_copy(reader: Database, objects: BTreeMap<String, Object>) -> Re
     promoted.set_retention(retention).await?;
     promoted.collect_garbage(CollectRequest { all_branches: true, ..Default::default() }).await?;
     promoted.node().get_branch(MAIN_BRANCH)?.checkpoint().await?;
-    promoted.node().back_up(destination.clone(), BackupOptions::default()).await?;
+    zograph_maintenance::back_up_database(
+        promoted.node(),
+        destination.clone(),
+        BackupOptions::default(),
+    )
+    .await?;
     promoted.close().await;
     let request = VerifyRequest { all_branches: true, ..VerifyRequest::default() };
     Ok(open(destination).verify(request).await?.problems)

@@ -1,6 +1,7 @@
 //! Backups to another store.
 
-use zograph_commit::{BackupOptions, BackupReport, Result};
+use zograph_commit::Result;
+use zograph_maintenance::{BackupOptions, BackupReport, back_up_database};
 use zograph_store::Store;
 
 use crate::Database;
@@ -17,6 +18,6 @@ impl Database {
         options: BackupOptions,
     ) -> Result<BackupReport> {
         destination.check_put_conditions().await?;
-        Box::pin(self.node().back_up(destination, options)).await
+        Box::pin(back_up_database(self.node(), destination, options)).await
     }
 }

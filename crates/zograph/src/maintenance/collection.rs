@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use zograph_commit::{COLLECTION_JOB_KIND, CollectionOptions, Collector, Result};
+use zograph_commit::{COLLECTION_JOB_KIND, Result};
+use zograph_maintenance::{CollectionOptions, Collector};
 use zograph_store::boxed_future;
 
 use super::jobs::{encode_result, format_job_kind};

@@ -15,4 +15,4 @@ pub use compaction::MAX_COMPACTION_PARALLELISM;
 pub use jobs::{StartedJob, parse_job_branch};
 pub(crate) use jobs::{format_merge_job_kind, parse_job_kind};
 pub use retention::MAX_RETENTION_S;
-pub use zograph_commit::{BackupOptions, BackupReport};
+pub use zograph_maintenance::{BackupOptions, BackupReport};

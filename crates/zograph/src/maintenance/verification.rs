@@ -10,9 +10,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::format::encode_row;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAX_CONCURRENT_BRANCHES, Result,
-    Snapshot, VerificationReport,
+    Snapshot,
 };
 use zograph_graph::{Direction, Schema, TableId, TableSchema};
+use zograph_maintenance::{VerificationReport, verify_storage};
 use zograph_store::boxed_future;
 use zograph_table::{Layer, RunVerifier};
 
@@ -121,7 +122,7 @@ impl Verification {
         let _permit = self.branch_queue.wait_for_memory(self.database.node(), &name).await;
         let branch = self.database.get_branch(&name)?;
         let (report, entry_result) = futures::join!(
-            branch.verify_storage(&self.runs),
+            verify_storage(&branch, &self.runs),
             self.database.node().verify_name_entry(&branch)
         );
         let (mut report, mut row_count) = (report?, 0);

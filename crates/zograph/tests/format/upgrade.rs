@@ -393,7 +393,7 @@ async fn a_rescan_repairs_a_backup_of_format_2_without_its_marker() {
     let source = SharedStore::create(1, &read_directory("format-2-branches/store")).await;
     Database::upgrade_store(source.connect()).await.unwrap();
     let copy = SharedStore::create(2, &objects).await;
-    let options = zograph_commit::BackupOptions { rescan: true, ..Default::default() };
+    let options = zograph_maintenance::BackupOptions { rescan: true, ..Default::default() };
     source.start_process().back_up(copy.connect(), options).await.unwrap();
     assert_verified(&copy.start_process()).await;
 }

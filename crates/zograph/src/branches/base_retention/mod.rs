@@ -15,7 +15,8 @@ mod roots;
 use std::collections::BTreeSet;
 
 use async_trait::async_trait;
-use zograph_commit::{Inventory, Pin, PinHolder, PinPolicy, Result};
+use zograph_commit::{Pin, PinHolder, Result};
+use zograph_maintenance::{Inventory, PinPolicy};
 
 use self::roots::RootIndex;
 use crate::Database;

@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, collections::BTreeSet, ops::Range};
 
 use fixedbitset::FixedBitSet;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_commit::{ErrorCode, Inventory, MAX_CONCURRENT_BRANCHES, Result};
+use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Result};
+use zograph_maintenance::Inventory;
 
 use super::chains::{Chain, RootOrder};
 use crate::{

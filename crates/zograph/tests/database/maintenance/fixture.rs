@@ -275,8 +275,11 @@ impl Cluster {
         sleep(Duration::from_secs(10)).await;
         let (process, mut reachable) = (self.start_process(), BTreeSet::new());
         for name in process.database.node().list_branch_names(None, usize::MAX).await.unwrap() {
-            reachable
-                .extend(process.get_branch(name.as_str()).list_reachable_keys().await.unwrap());
+            reachable.extend(
+                zograph_maintenance::list_reachable_keys(&process.get_branch(name.as_str()))
+                    .await
+                    .unwrap(),
+            );
         }
         let stored = self.list_keys("");
         assert_eq!(&stored - &reachable, BTreeSet::new(), "objects are left over");

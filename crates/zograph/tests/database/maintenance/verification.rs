@@ -140,7 +140,7 @@ async fn a_file_that_many_tables_share_is_read_whole_once() {
     let stored_bytes: u64 = store.list("").await.unwrap().iter().map(|object| object.size).sum();
     let initial_bytes = store.get_statistics().get.byte_count;
     let runs = zograph_table::RunVerifier::new(harness.database.node().tables().clone());
-    let report = branch.verify_storage(&runs).await.unwrap();
+    let report = zograph_maintenance::verify_storage(&branch, &runs).await.unwrap();
     let read_bytes = store.get_statistics().get.byte_count - initial_bytes;
     assert!(report.problems.is_empty() && runs.get_fragment_count() >= 20, "{report:?}");
     assert!(read_bytes < 2 * stored_bytes, "read {read_bytes} of {stored_bytes} stored bytes");

@@ -7,10 +7,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use zograph_commit::format::OpenJob;
+use zograph_commit::maintenance::BACKUP_JOB_KIND;
+use zograph_commit::{Branch, BranchName, JobState, MAIN_BRANCH, Node, Result};
 use zograph_store::{boxed_future, encode_object};
 
 use super::Collector;
-use crate::{Branch, BranchName, Result};
 
 const PREFIX: &str = "deferred-sweeps/";
 
@@ -44,7 +46,7 @@ impl Collector {
             }
         }
         if !deferrals.is_empty()
-            && let (backups, _) = self.node.list_running_backups().await?
+            && let (backups, _) = list_running_backups(&self.node).await?
             && let Some(first_position) = backups.iter().map(|job| job.position).min()
         {
             for name in names {
@@ -67,7 +69,7 @@ impl Collector {
             return Ok(false);
         }
         let (store, owner) = (self.node.store(), branch.name().owner().to_string());
-        let (backups, position) = self.node.list_running_backups().await?;
+        let (backups, position) = list_running_backups(&self.node).await?;
         let mut old_positions = self.state.lock().deferrals.remove(&owner).unwrap_or_default();
         if !backups.is_empty() {
             store.put_immutable(&format_key(&owner, position), encode_object(&())).await?;
@@ -80,6 +82,24 @@ impl Collector {
 
     /// Whether a backup is choosing its heads, for which it needs the pins of all forks and merges.
     pub(super) async fn is_release_deferred(&self) -> Result<bool> {
-        Ok(!self.options.dry_run && self.node.is_backup_reading_heads().await?)
+        Ok(!self.options.dry_run
+            && list_running_backups(&self.node)
+                .await?
+                .0
+                .iter()
+                .any(OpenJob::is_backup_reading_heads))
     }
+}
+
+/// Returns the jobs of the running backups, after aborting those that have missed their
+/// heartbeats, and a position of `main` that the job of every later backup follows.
+async fn list_running_backups(node: &Node) -> Result<(Vec<OpenJob>, u64)> {
+    let (main, mut jobs) = (node.get_branch(MAIN_BRANCH)?, Vec::new());
+    let Some(stored) = main.read_head().await? else { return Ok((jobs, 0)) };
+    for job in stored.head.state.control.jobs.iter().filter(|job| job.kind == BACKUP_JOB_KIND) {
+        if main.get_job(job.id).await?.state == JobState::Running {
+            jobs.push(job.clone());
+        }
+    }
+    Ok((jobs, stored.head.state.position))
 }

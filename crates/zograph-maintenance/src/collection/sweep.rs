@@ -2,16 +2,16 @@
 
 use futures::stream::{BoxStream, select};
 use futures::{StreamExt, TryStreamExt};
+use zograph_commit::format::{Epoch, Head, Role, Segment};
+use zograph_commit::maintenance::encode_void_marker;
+use zograph_commit::{Branch, BranchName, Result};
 use zograph_store::{ObjectInfo, StoreError, boxed_future};
 use zograph_table::{FileId, KeyRange};
 
 use super::intent_set::{IntentId, IntentSet};
 use super::listing::scan_pages;
-use super::roots::{Roots, get_base_position, select_segments_after};
+use super::roots::{Roots, get_base_position, scan_segments, select_segments_after};
 use super::{CollectionReport, Collector, format_file_prefix};
-use crate::format::legacy::encode_void_marker;
-use crate::format::{Epoch, Head, Role, Segment};
-use crate::{Branch, BranchName, Result};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;
 
@@ -115,8 +115,8 @@ async fn delete_from_same_history(roots: &Roots, objects: &[ObjectInfo]) -> Resu
         return Ok(());
     }
     let Roots { branch, stored, .. } = roots;
-    branch.0.heads.read_head().await?;
-    if !branch.0.heads.guard.is_trusted(stored)
+    branch.read_head().await?;
+    if !branch.is_head_trusted(stored)
         && !Roots::read_without_pins(branch).await?.continues_head(&stored.head).await?
     {
         let reason = "it does not continue the history that is being collected";
@@ -201,7 +201,7 @@ impl Collector {
         let pinned_positions = roots.list_pinned_positions();
         let retained = select_segments_after(roots.bounds.min_version, roots.bounds.min_position);
         let expired = KeyRange { end: Some(retained.start), ..KeyRange::all() };
-        let (mut segments, mut keys) = (roots.snapshot.scan_segments(expired), Vec::new());
+        let (mut segments, mut keys) = (scan_segments(&roots.snapshot, expired), Vec::new());
         while let Some(Segment { base, end, .. }) = segments.try_next().await? {
             if pinned_positions.range(get_base_position(base)..end.position).next().is_none() {
                 // First, so that a later collection finds the segment if this one is interrupted.

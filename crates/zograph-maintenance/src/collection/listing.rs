@@ -5,9 +5,8 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
+use zograph_commit::{Error, Result};
 use zograph_store::{ObjectInfo, Store};
-
-use crate::{Error, Result};
 
 const PAGE_LENGTH: usize = 1000;
 

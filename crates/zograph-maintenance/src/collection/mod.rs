@@ -27,19 +27,22 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use zograph_commit::format::{Bounds, StoredHead};
+use zograph_commit::maintenance::NameSelection;
+use zograph_commit::{
+    Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
+    Node, Pin, Result,
+};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::OwnerId;
 
 pub(crate) use intent_set::{IntentId, IntentSet, IntentSizes};
 pub use inventory::{Inventory, PinPolicy, ReadableVersions};
 pub(crate) use listing::scan_pages;
+pub use roots::list_reachable_keys;
 pub(crate) use roots::{RetainedRange, Roots};
 pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
-use crate::format::{Bounds, StoredHead};
-use crate::listing::{BranchQueue, MAX_CONCURRENT_BRANCHES};
-use crate::name_catalog::NameSelection;
-use crate::{Branch, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, Node, Pin, Result};
 use deferral::Deferrals;
 use holders::HeldPin;
 
@@ -188,7 +191,7 @@ impl Collector {
     }
 
     /// Opens a job on `branch` that can report this collection's progress. `kind` must start with
-    /// [`COLLECTION_JOB_KIND`](crate::COLLECTION_JOB_KIND).
+    /// [`COLLECTION_JOB_KIND`](zograph_commit::COLLECTION_JOB_KIND).
     #[boxed_future]
     pub async fn open_job(&self, branch: &Branch, kind: &str) -> Result<Job> {
         // The job's own swaps would hide how long the branch has been idle.
@@ -302,7 +305,7 @@ impl Collector {
 
     /// A name that was given up keeps its entry in the catalog, and has no head.
     fn is_given_up(&self, name: &str, error: &Error) -> bool {
-        let has_no_head = |branch: Branch| branch.0.heads.guard.get_sequence() == 0;
+        let has_no_head = |branch: Branch| !branch.has_seen_head();
         error.code == ErrorCode::NotFound && self.node.get_branch(name).is_ok_and(has_no_head)
     }
 
@@ -333,7 +336,7 @@ impl Collector {
             return Ok(*observation);
         }
         // Reading a head first upgrades it, and tells a lost head from an unused name.
-        if branch.0.heads.get_known_head()?.is_none() {
+        if branch.get_known_head()?.is_none() {
             branch.read_head().await?;
         }
         let object = match self.node.store().get(key).await {

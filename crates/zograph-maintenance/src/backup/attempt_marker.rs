@@ -4,11 +4,13 @@
 //! that it has copied. So each attempt puts a marker with a nonce before it copies anything, and
 //! requires the marker after its publication. From then on, the published state is the evidence.
 
+use zograph_commit::Result;
+use zograph_commit::maintenance::publication::{
+    State, check_state, read_optional_object, read_state,
+};
 use zograph_store::{Store, encode_object};
 
 use super::{LAST_BACKUP_KEY, create_replaced_error};
-use crate::Result;
-use crate::identity::publication::{State, check_state, read_optional_object, read_state};
 
 const PREFIX: &str = "backup-attempts/";
 

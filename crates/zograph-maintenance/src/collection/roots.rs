@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_commit::format::{
+    Bounds, CheckpointRef, IntentIndex, Pin, SEGMENT_TREE, Segment, StoredHead,
+};
+use zograph_commit::{Branch, Error, Result, Snapshot};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{FileId, KeyRange, Run, ScanOptions};
-
-use crate::format::{Bounds, CheckpointRef, IntentIndex, Pin, SEGMENT_TREE, Segment, StoredHead};
-use crate::{Branch, Error, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 16;
 const MAX_CONCURRENT_MANIFESTS: usize = 32;
@@ -62,17 +63,18 @@ pub(super) fn select_segments_after(version: u64, position: u64) -> KeyRange {
     KeyRange { start: Segment::encode_key(version, position + 1), end: None }
 }
 
-impl Snapshot {
-    /// Streams the segments in `keys`, oldest first.
-    pub(super) fn scan_segments(&self, keys: KeyRange) -> BoxStream<'static, Result<Segment>> {
-        let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
-        let scanner = self.scan(SEGMENT_TREE, keys, options);
-        let segments = stream::try_unfold(scanner, |mut scanner| async move {
-            let Some(entry) = scanner.next().await? else { return Ok(None) };
-            Ok(Some((Segment::decode(&entry.value.unwrap_or_default())?, scanner)))
-        });
-        segments.boxed()
-    }
+/// Streams the segments in `keys`, oldest first.
+pub(super) fn scan_segments(
+    snapshot: &Snapshot,
+    keys: KeyRange,
+) -> BoxStream<'static, Result<Segment>> {
+    let options = ScanOptions { bypass_cache: true, ..ScanOptions::default() };
+    let scanner = snapshot.scan(SEGMENT_TREE, keys, options);
+    let segments = stream::try_unfold(scanner, |mut scanner| async move {
+        let Some(entry) = scanner.next().await? else { return Ok(None) };
+        Ok(Some((Segment::decode(&entry.value.unwrap_or_default())?, scanner)))
+    });
+    segments.boxed()
 }
 
 impl Roots {
@@ -89,7 +91,7 @@ impl Roots {
 
     /// The roots of `stored`, which need not be the latest head of `branch`.
     pub(crate) async fn load(branch: &Branch, stored: Arc<StoredHead>) -> Result<Self> {
-        let snapshot = branch.0.log.load_head_snapshot(&stored.head).await?;
+        let snapshot = branch.load_head_snapshot(&stored.head).await?;
         let (bounds, pins) = (snapshot.get_control().bounds, snapshot.list_all_pins().await?);
         Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins })
     }
@@ -124,7 +126,7 @@ impl Roots {
             .buffered(MAX_CONCURRENT_RANGES);
         let Bounds { min_version, min_position, .. } = self.bounds;
         let segments =
-            self.snapshot.scan_segments(select_segments_after(min_version, min_position));
+            scan_segments(&self.snapshot, select_segments_after(min_version, min_position));
         let tail = stream::iter([Ok(self.create_tail(u64::MAX, u64::MAX))]);
         let mut next_position = min_position;
         let check_continuity = move |range: Result<RetainedRange>| {
@@ -215,7 +217,7 @@ impl Roots {
     }
 
     fn create_tail(&self, max_position: u64, max_version: u64) -> RetainedRange {
-        let added_runs = self.snapshot.layout.added_runs.iter();
+        let added_runs = self.snapshot.get_added_runs().iter();
         let added_runs = added_runs.filter(|added| added.0 <= max_position);
         let checkpoint_position = self.snapshot.get_control().get_checkpoint_position();
         RetainedRange {
@@ -235,27 +237,25 @@ impl Roots {
     }
 }
 
-impl Branch {
-    /// The keys of the head, the marker and every object that a retained or pinned version needs, including
-    /// files of other branches. Its memory grows with the history: it is meant for checks.
-    #[boxed_future]
-    pub async fn list_reachable_keys(&self) -> Result<BTreeSet<String>> {
-        let (roots, name) = (Roots::read(self).await?, self.name());
-        let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);
-        // A backup has a shared file only if a fork needs it, and the keys of that fork include it.
-        for key in roots.list_shared_files().await?.into_iter().map(|file| file.to_key()) {
-            match self.store().get(&key).await {
-                Ok(_) => drop(keys.insert(key)),
-                Err(StoreError::NotFound { .. }) => {}
-                Err(error) => return Err(error.into()),
-            }
+/// The keys of the head, the marker and every object that a retained or pinned version needs, including
+/// files of other branches. Its memory grows with the history: it is meant for checks.
+#[boxed_future]
+pub async fn list_reachable_keys(branch: &Branch) -> Result<BTreeSet<String>> {
+    let (roots, name) = (Roots::read(branch).await?, branch.name());
+    let mut keys = BTreeSet::from([name.head_key().to_owned(), name.format_marker_key()]);
+    // A backup has a shared file only if a fork needs it, and the keys of that fork include it.
+    for key in roots.list_shared_files().await?.into_iter().map(|file| file.to_key()) {
+        match branch.store().get(&key).await {
+            Ok(_) => drop(keys.insert(key)),
+            Err(StoreError::NotFound { .. }) => {}
+            Err(error) => return Err(error.into()),
         }
-        let mut ranges = roots.scan_files(u64::MAX);
-        while let Some((range, files)) = ranges.try_next().await? {
-            keys.extend(files.iter().map(FileId::to_key));
-            let intents = range.intents.list_references();
-            keys.extend(intents.map(|intent| name.format_intent_key(intent.epoch, intent.number)));
-        }
-        Ok(keys)
     }
+    let mut ranges = roots.scan_files(u64::MAX);
+    while let Some((range, files)) = ranges.try_next().await? {
+        keys.extend(files.iter().map(FileId::to_key));
+        let intents = range.intents.list_references();
+        keys.extend(intents.map(|intent| name.format_intent_key(intent.epoch, intent.number)));
+    }
+    Ok(keys)
 }

@@ -5,15 +5,14 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
+use zograph_commit::format::{WRITE_ID_TREE, WriteRecord};
+use zograph_commit::maintenance::REQUEST_TIMEOUT;
+use zograph_commit::{Branch, ErrorCode, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
 use zograph_table::FileId;
 
 use super::roots::Roots;
 use super::{Collector, MAX_CONCURRENT_RELEASES, retry_while_changing};
-use crate::context::REQUEST_TIMEOUT;
-use crate::format::{WRITE_ID_TREE, WriteRecord};
-use crate::operations::Request;
-use crate::{Branch, ErrorCode, Pin, PinHolder, Result};
 
 const THROTTLING_DELAY: Duration = Duration::from_millis(200);
 
@@ -93,8 +92,7 @@ impl Collector {
         }
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         loop {
-            let status = Request::Status { write_id: held.write_id.clone(), cancel: false };
-            match holder.submit(status).await {
+            match holder.fence_write(&held.write_id).await {
                 Err(error) if error.code == ErrorCode::WriteInProgress => return Ok(()),
                 // Unlike a client's status call, this step waits for room in the queue.
                 Err(error) if error.code == ErrorCode::Throttled && Instant::now() < deadline => {}
@@ -104,7 +102,7 @@ impl Collector {
                 {
                     return Ok(());
                 }
-                result => return result.map(drop),
+                result => return result,
             }
             sleep(THROTTLING_DELAY).await;
         }

@@ -4,6 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_commit::format::{CheckpointRef, NameEntry, StoredHead};
+use zograph_commit::maintenance::publication::{State, hash_content, read_optional_object};
+use zograph_commit::maintenance::{HEADS, MARKERS, NameSelection, read_marker};
+use zograph_commit::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 use zograph_store::{StoreError, boxed_future, encode_object};
 
 use super::LAST_BACKUP_KEY;
@@ -12,12 +16,6 @@ use super::{
     Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal, create_replaced_error,
 };
 use crate::collection::Roots;
-use crate::format::{CheckpointRef, NameEntry, StoredHead};
-use crate::identity::publication::{State, hash_content, read_optional_object};
-use crate::identity::read_marker;
-use crate::name::{HEADS, MARKERS};
-use crate::name_catalog::NameSelection;
-use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// The head of a name that the destination has had.
 pub(super) struct PreviousHead {

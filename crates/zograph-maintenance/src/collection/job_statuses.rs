@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use zograph_commit::format::JOB_TREE;
+use zograph_commit::{ErrorCode, Result, Snapshot};
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::{Collector, Roots};
-use crate::format::JOB_TREE;
-use crate::operations::JobOperation;
-use crate::operations::Request;
-use crate::{ErrorCode, Result, Snapshot};
 
 /// This many statuses are kept whatever their age, so that a client that polls a job finds its
 /// outcome even on a branch with no retention.
@@ -65,7 +63,7 @@ impl Collector {
         statuses.extend(oversized);
         for batch in statuses.chunks(MAX_STATUSES_PER_REQUEST) {
             let keys = batch.iter().map(|status| status.key.clone().into()).collect();
-            branch.submit(Request::Job(JobOperation::DeleteStatuses(keys))).await?;
+            branch.delete_job_statuses(keys).await?;
         }
         Ok(!statuses.is_empty())
     }

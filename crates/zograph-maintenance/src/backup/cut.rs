@@ -12,13 +12,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
+use zograph_commit::format::{StoredHead, WriteRecord};
+use zograph_commit::maintenance::NameSelection;
+use zograph_commit::{Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
 
 use super::{MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS};
 use crate::collection::Roots;
-use crate::format::{StoredHead, WriteRecord};
-use crate::name_catalog::NameSelection;
-use crate::{Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
 
 /// A round fails only if a whole fork or merge fits between the reads of two heads.
 const MAX_ROUNDS: usize = 64;

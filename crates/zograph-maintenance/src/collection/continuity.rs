@@ -1,15 +1,15 @@
 //! Tells whether a branch continues an earlier head after more epochs than a head names.
 
 use bytes::Bytes;
+use zograph_commit::Result;
+use zograph_commit::format::{
+    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
+    decode_row, encode_row,
+};
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::Roots;
-use crate::Result;
-use crate::format::{
-    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
-    decode_row, encode_row,
-};
 
 /// Returns a row of `tree` without the result of its write, which may since have been erased.
 fn remove_result(tree: TreeId, value: Option<Bytes>) -> Result<Option<Bytes>> {

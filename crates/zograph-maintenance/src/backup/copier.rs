@@ -8,6 +8,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
+use zograph_commit::format::{CheckpointRef, StoredHead};
+use zograph_commit::maintenance::{
+    UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key, list_names, list_retired_names,
+};
+use zograph_commit::{BranchName, Error, Node, Result};
 use zograph_store::{ObjectInfo, Store, StoreError, TransferWindow, read_format_version};
 use zograph_table::{FileId, OwnerId, StoredFile};
 
@@ -16,11 +21,6 @@ use crate::collection::{
     IntentId, IntentSet, IntentSizes, RetainedRange, Roots, format_file_prefix, parse_intent_key,
     scan_pages,
 };
-use crate::format::{CheckpointRef, StoredHead};
-use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
-use crate::name::list_names;
-use crate::retired_names::list_retired_names;
-use crate::{BranchName, Error, Node, Result};
 
 /// The buffer is reserved in these units, so that it also bounds the number of small transfers.
 const BUFFER_UNIT_BYTES: u64 = 1 << 20;
@@ -264,7 +264,7 @@ mod tests {
     use zograph_store::Runtime;
 
     use super::*;
-    use crate::format::Epoch;
+    use zograph_commit::format::Epoch;
 
     #[tokio::test(start_paused = true)]
     async fn intents_are_listed_from_the_lowest_number() {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use tokio::time::timeout;
+use zograph_commit::format::Bounds;
+use zograph_commit::{Branch, Pin, Result, Snapshot};
 use zograph_store::{ObjectInfo, boxed_future};
 use zograph_table::{FileId, FileKind};
 
 use super::listing::scan_pages;
-use super::roots::{Roots, select_segments_after};
+use super::roots::{Roots, scan_segments, select_segments_after};
 use super::{Collector, HeadObservation, MAX_STEP_RETRIES, format_file_prefix};
-use crate::format::Bounds;
-use crate::{Branch, Pin, Result, Snapshot};
 
 /// `Last-Modified` is truncated to a second, so an object may be this much newer than it says.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
@@ -112,7 +112,7 @@ async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> 
 fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
     snapshot.version()
         > snapshot.get_control().checkpoint.map_or(0, |checkpoint| checkpoint.version)
-        || !snapshot.layout.added_runs.is_empty()
+        || !snapshot.get_added_runs().is_empty()
 }
 
 /// Ignores the files with a sequence that the head has yet to reach. A restore or an interrupted
@@ -147,7 +147,7 @@ async fn choose_bounds(
     let control = snapshot.get_control();
     let mut bounds = Bounds { min_file_sequence: old_files.sequence_limit, ..control.bounds };
     let mut segments =
-        snapshot.scan_segments(select_segments_after(bounds.min_version, bounds.min_position));
+        scan_segments(snapshot, select_segments_after(bounds.min_version, bounds.min_position));
     while let Some(end) = segments.try_next().await?.map(|segment| segment.end) {
         let is_idle = idle_version.is_some_and(|version| end.version <= version);
         let is_recent = !is_idle && end.file.sequence >= old_files.sequence_limit;

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::timeout;
+use zograph_commit::format::NameState;
+use zograph_commit::maintenance::{NameSelection, encode_void_marker};
+use zograph_commit::{Branch, ErrorCode, Result};
 use zograph_store::boxed_future;
 
-use super::{Collector, Roots, format_file_prefix};
-use crate::format::NameState;
-use crate::format::legacy::encode_void_marker;
-use crate::name_catalog::NameSelection;
-use crate::{Branch, ErrorCode, Result};
+use super::{Collector, Roots, format_file_prefix, list_reachable_keys};
 
 /// An idle committer releases its role within this time.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,7 +45,7 @@ impl Collector {
         match self.node.verify_name_entry(&branch).await {
             Err(error) if error.code == ErrorCode::Damaged && !self.options.dry_run => {
                 let epoch = branch.read_existing_head().await?.head.epoch;
-                branch.0.heads.update_entry(epoch.sequence, NameState::Active).await
+                branch.activate_name(epoch).await
             }
             result => result,
         }
@@ -59,25 +58,23 @@ impl Collector {
             return Ok(());
         }
         let roots = Roots::read(branch).await?;
-        if has_expired(&roots)
-            && let Some(committer) = branch.0.router.role.get_committer()
-        {
+        if has_expired(&roots) {
             // This collection has taken the role, and only a vacant head can be archived.
-            let _ = timeout(RELEASE_TIMEOUT, committer.wait_for_end()).await;
+            let _ = timeout(RELEASE_TIMEOUT, branch.wait_for_own_committer_end()).await;
         }
         // The release of the role has the position of `roots`, and a later sequence.
         let stored = branch.read_existing_head().await?;
-        let (heads, head) = (&branch.0.heads, &stored.head);
+        let head = &stored.head;
         if head.state.position != roots.snapshot.position() {
             return Ok(());
         }
         let time_ms = match has_expired(&roots) {
-            true if !has_garbage(&roots).await? => return heads.archive_name(head).await,
+            true if !has_garbage(&roots).await? => return branch.archive_name(head).await,
             // What is left is too recent to delete, so earlier visits would be in vain.
             true => self.node.store().estimate_clock_ms(),
             false => head.state.time_ms,
         };
-        heads.record_deletion(head, time_ms, roots.snapshot.read_retention().await?).await
+        branch.record_deletion(head, time_ms, roots.snapshot.read_retention().await?).await
     }
 }
 
@@ -92,7 +89,7 @@ fn has_expired(roots: &Roots) -> bool {
 /// Whether an object is left that the sweep could not delete yet, such as a recent orphan.
 async fn has_garbage(Roots { branch, snapshot, bounds, .. }: &Roots) -> Result<bool> {
     if bounds.min_position < snapshot.get_control().get_checkpoint_position()
-        || !snapshot.layout.added_runs.is_empty()
+        || !snapshot.get_added_runs().is_empty()
     {
         return Ok(true);
     }
@@ -104,6 +101,6 @@ async fn has_garbage(Roots { branch, snapshot, bounds, .. }: &Roots) -> Result<b
     ];
     let listings = try_join_all(prefixes.iter().map(|prefix| branch.store().list(prefix))).await?;
     let (keys, void_marker_size) =
-        (branch.list_reachable_keys().await?, encode_void_marker().len() as u64);
+        (list_reachable_keys(branch).await?, encode_void_marker().len() as u64);
     Ok(listings.iter().flatten().any(|it| it.size != void_marker_size && !keys.contains(&it.key)))
 }

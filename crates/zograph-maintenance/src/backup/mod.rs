@@ -26,21 +26,21 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::time::sleep;
-use zograph_store::{ETag, Store, boxed_future, encode_object};
-
-use crate::collection::{Roots, delete_unreachable_objects};
-use crate::format::{Bounds, DatabaseId, OpenJob};
-use crate::identity::delete_stale_declarations;
-use crate::identity::publication::{
-    self, Completion, Phase, Replacement, State, hash_content, read_optional_object,
+use zograph_commit::format::{Bounds, DatabaseId};
+use zograph_commit::maintenance::publication::{
+    self, Phase, Replacement, State, hash_content, read_optional_object,
 };
-use crate::key_generator::copy_key_counter;
-use crate::operations::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
-use crate::retired_names::declare_unpublished_name;
-use crate::{
+use zograph_commit::maintenance::{
+    BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE, copy_key_counter, declare_unpublished_name,
+    delete_stale_declarations,
+};
+use zograph_commit::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, TOKENS_KEY, generate_write_id, reserve_database_id,
 };
+use zograph_store::{Store, boxed_future, encode_object};
+
+use crate::collection::{Roots, delete_unreachable_objects};
 use attempt_marker::{AttemptMarker, check_published_state, delete_attempt_markers};
 use copier::Copier;
 use cut::Cut;
@@ -132,76 +132,47 @@ fn is_transient(error: &Error) -> bool {
     matches!(error.code, ErrorCode::Unavailable | ErrorCode::Throttled | ErrorCode::OutcomeUnknown)
 }
 
-impl Node {
-    /// Makes `destination` a copy of this database, while writes and maintenance continue. It must
-    /// hold no database, or an earlier backup of this one that nothing has written to. That earlier
-    /// backup stays valid if this one fails or is killed.
-    #[boxed_future]
-    pub async fn back_up(
-        &self,
-        destination: Store,
-        options: BackupOptions,
-    ) -> Result<BackupReport> {
-        let source_id = self.check_database().await?;
-        self.check_heads_of_format_1().await?;
-        if options.rescan {
-            repair::repair_marker(&destination, source_id).await?;
-        }
-        let copy_id = reserve_database_id(&destination, source_id).await?;
-        if copy_id == source_id {
-            return Err(create_refusal("is the source itself, or a copy of it by another tool"));
-        }
-        if !copy_id.is_copy_of(source_id) {
-            return Err(create_refusal("holds another database"));
-        }
-        let copier = Arc::new(Copier::new(self.clone(), destination.clone(), options.buffer_bytes));
-        let node_options =
-            NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
-        let evaluator = self.context.evaluator.clone();
-        let backup = Backup {
-            source: self.clone(),
-            destination_node: Node::new(destination.clone(), evaluator, node_options),
-            destination,
-            copy_id,
-            options,
-            copier,
-            may_have_published: AtomicBool::new(false),
-            write_id: generate_write_id(self.store().runtime()),
-        };
-        backup.run_to_end().await.map_err(|error| {
-            let is_unknown = error.code.is_fault() && error.code != ErrorCode::Damaged;
-            match is_unknown && backup.may_have_published.load(Relaxed) {
-                true => Error::new(ErrorCode::OutcomeUnknown, error.message),
-                false => error,
-            }
-        })
+/// Makes `destination` a copy of `source`, while writes and maintenance continue. It must
+/// hold no database, or an earlier backup of `source` that nothing has written to. That earlier
+/// backup stays valid if this one fails or is killed.
+#[boxed_future]
+pub async fn back_up_database(
+    source: &Node,
+    destination: Store,
+    options: BackupOptions,
+) -> Result<BackupReport> {
+    let source_id = source.check_database().await?;
+    source.check_heads_of_format_1().await?;
+    if options.rescan {
+        repair::repair_marker(&destination, source_id).await?;
     }
-
-    /// Returns the jobs of the running backups, after aborting those that have missed their
-    /// heartbeats, and a position of `main` that the job of every later backup follows.
-    pub(crate) async fn list_running_backups(&self) -> Result<(Vec<OpenJob>, u64)> {
-        let (main, mut jobs) = (self.get_branch(MAIN_BRANCH)?, Vec::new());
-        let Some(stored) = main.read_head().await? else { return Ok((jobs, 0)) };
-        for job in stored.head.state.control.jobs.iter().filter(|job| job.kind == BACKUP_JOB_KIND) {
-            if main.get_job(job.id).await?.state == JobState::Running {
-                jobs.push(job.clone());
-            }
+    let copy_id = reserve_database_id(&destination, source_id).await?;
+    if copy_id == source_id {
+        return Err(create_refusal("is the source itself, or a copy of it by another tool"));
+    }
+    if !copy_id.is_copy_of(source_id) {
+        return Err(create_refusal("holds another database"));
+    }
+    let copier = Arc::new(Copier::new(source.clone(), destination.clone(), options.buffer_bytes));
+    let node_options =
+        NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
+    let backup = Backup {
+        source: source.clone(),
+        destination_node: source.create_node_for_store(destination.clone(), node_options),
+        destination,
+        copy_id,
+        options,
+        copier,
+        may_have_published: AtomicBool::new(false),
+        write_id: generate_write_id(source.store().runtime()),
+    };
+    backup.run_to_end().await.map_err(|error| {
+        let is_unknown = error.code.is_fault() && error.code != ErrorCode::Damaged;
+        match is_unknown && backup.may_have_published.load(Relaxed) {
+            true => Error::new(ErrorCode::OutcomeUnknown, error.message),
+            false => error,
         }
-        Ok((jobs, stored.head.state.position))
-    }
-
-    pub(crate) async fn is_backup_reading_heads(&self) -> Result<bool> {
-        Ok(self.list_running_backups().await?.0.iter().any(OpenJob::is_backup_reading_heads))
-    }
-
-    /// If the database is a backup that nothing has written to, postpones the check of the store's put
-    /// conditions to the first write, and returns true. This node must have read a head.
-    pub fn defer_store_check(&self) -> bool {
-        let status = &self.context.identity.copy_status;
-        let is_backup = matches!(status.get_completion(), Completion::Backup(_));
-        status.is_store_unchecked.store(is_backup, Relaxed);
-        is_backup
-    }
+    })
 }
 
 impl Backup {
@@ -471,7 +442,7 @@ impl Backup {
             }
             // Each deletion then requires a head of this copy that continues the published one.
             let bytes = stored.head.to_copy(self.copy_id).encode();
-            branch.0.heads.observe_head_object(bytes, ETag(String::new()), 0)?;
+            branch.observe_published_head(bytes)?;
             delete_unreachable_objects(&Roots::load(&branch, stored.clone()).await?).await
         };
         let counts = stream::iter(published.scanned_names.clone()).map(sweep_branch);

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_commit::format::{WRITE_ID_TREE, WriteRecord};
+use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
 
 use super::roots::Roots;
 use super::{Collector, MAX_STEP_RETRIES, retry_while_changing};
-use crate::format::{WRITE_ID_TREE, WriteRecord};
-use crate::{ErrorCode, MAX_CONCURRENT_BRANCHES, Pin, PinHolder, Result};
 
 /// Reasons other than its files for which a branch keeps a pin on its source.
 #[async_trait]

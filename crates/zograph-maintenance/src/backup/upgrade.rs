@@ -1,11 +1,11 @@
 //! Continues a series of backups that an earlier format has begun.
 
+use zograph_commit::maintenance::needs_upgrade;
+use zograph_commit::maintenance::publication::{Phase, complete_publication, read_optional_object};
+use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result};
 use zograph_store::boxed_future;
 
 use super::{Backup, create_written_error};
-use crate::format::legacy::needs_upgrade;
-use crate::identity::publication::{Phase, complete_publication, read_optional_object};
-use crate::{BranchName, ErrorCode, MAIN_BRANCH, Result};
 
 impl Backup {
     /// Upgrades the destination if it needs that, unless it has become a database of its own.

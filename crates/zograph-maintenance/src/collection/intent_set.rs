@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::format::{Epoch, IntentRef};
+use zograph_commit::format::{Epoch, IntentRef};
 
 /// Identifies an intent within its branch. It sorts as the keys of one shard do.
 ///

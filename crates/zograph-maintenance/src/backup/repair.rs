@@ -1,20 +1,21 @@
 //! Rewrites the objects that identify a backup, if they are lost or damaged.
 
+use zograph_commit::format::DatabaseId;
+use zograph_commit::maintenance::publication::{
+    self, STATE_KEY, State, hash_content, read_optional_object,
+};
+use zograph_commit::maintenance::{decode_head_of_any_format, read_marker};
+use zograph_commit::{BranchName, MAIN_BRANCH, Result, register_branch};
 use zograph_store::{Store, StoreError, boxed_future, decode_object};
 
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
-use crate::format::DatabaseId;
-use crate::format::legacy::HeadObject;
-use crate::identity::publication::{self, STATE_KEY, State, hash_content, read_optional_object};
-use crate::identity::read_marker;
-use crate::{BranchName, MAIN_BRANCH, Result, register_branch};
 
 /// Rewrites the marker of `main`, if its head shows that `destination` is a copy of `source_id`.
 pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) -> Result<()> {
     let main = BranchName::new(MAIN_BRANCH)?;
     if read_marker(destination, &main).await?.is_none()
         && let Some(object) = read_optional_object(destination, main.head_key()).await?
-        && let Ok(head) = HeadObject::decode_head(main.head_key(), &object.bytes)
+        && let Ok(head) = decode_head_of_any_format(main.head_key(), &object.bytes)
         && head.database_id.is_copy_of(source_id)
     {
         register_branch(destination, &main, head.database_id).await?;

@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
+use zograph_commit::format::{
+    LOG_TREE, LogEntry, LogState, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
+};
+use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, RunVerifier, ScanOptions};
 
 use crate::collection::{RetainedRange, Roots, retry_while_changing};
-use crate::format::{
-    LOG_TREE, LogEntry, LogState, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
-};
-use crate::retired_names::{format_lost_head_key, list_lost_owners};
-use crate::{Branch, Error, ErrorCode, Node, Result, Snapshot};
 
 const MAX_CONCURRENT_RANGES: usize = 2;
 const MAX_CONCURRENT_RUNS: usize = 8;
@@ -26,17 +25,6 @@ pub struct VerificationReport {
     pub intent_count: u64,
     /// Each names a damaged object. At most 100 are kept.
     pub problems: BTreeSet<String>,
-}
-
-impl Node {
-    /// Fails with `Damaged` if a head that was lost in format 1 is neither put back nor given up.
-    #[boxed_future]
-    pub async fn check_lost_heads(&self) -> Result<()> {
-        let Some(&owner) = list_lost_owners(self.store()).await?.first() else { return Ok(()) };
-        let reason = "the branch whose name has this hash lost its head before the upgrade; put \
-                      the head back, or delete this object to give the branch up";
-        Err(StoreError::damaged(format_lost_head_key(owner), reason).into())
-    }
 }
 
 impl VerificationReport {
@@ -69,33 +57,31 @@ struct Verifier<'a> {
     report: Mutex<VerificationReport>,
 }
 
-impl Branch {
-    /// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of this branch.
-    /// It writes nothing. With one `runs` for several branches, the files that they share are read once.
-    #[boxed_future]
-    pub async fn verify_storage(&self, runs: &RunVerifier) -> Result<VerificationReport> {
-        let last_pass = &Mutex::new(VerificationReport::default());
-        // An object that is missing is damage only if no collector can have deleted it meanwhile.
-        let result = retry_while_changing(self, || async move {
-            let roots = Roots::read(self).await?;
-            let verifier = Verifier { roots, runs, report: Mutex::default() };
-            verifier.verify_roots().await?;
-            let marker_result = self.0.heads.verify_marker(&verifier.roots.stored.head).await;
-            verifier.report.lock().record_damage(marker_result)?;
-            let pass = verifier.report.into_inner();
-            let has_problems = !pass.problems.is_empty();
-            *last_pass.lock() = pass;
-            if has_problems && !verifier.roots.is_retained_by(&Roots::read(self).await?) {
-                let message = "a collector removed versions while they were verified";
-                return Err(Error::new(ErrorCode::Damaged, message));
-            }
-            Ok(())
-        })
-        .await;
-        let mut report = std::mem::take(&mut *last_pass.lock());
-        report.record_damage(result)?;
-        Ok(report)
-    }
+/// Checks the head, marker, checkpoints, intents, runs, commit log and write-ID index of `branch`.
+/// It writes nothing. With one `runs` for several branches, the files that they share are read once.
+#[boxed_future]
+pub async fn verify_storage(branch: &Branch, runs: &RunVerifier) -> Result<VerificationReport> {
+    let last_pass = &Mutex::new(VerificationReport::default());
+    // An object that is missing is damage only if no collector can have deleted it meanwhile.
+    let result = retry_while_changing(branch, || async move {
+        let roots = Roots::read(branch).await?;
+        let verifier = Verifier { roots, runs, report: Mutex::default() };
+        verifier.verify_roots().await?;
+        let marker_result = branch.verify_marker(&verifier.roots.stored.head).await;
+        verifier.report.lock().record_damage(marker_result)?;
+        let pass = verifier.report.into_inner();
+        let has_problems = !pass.problems.is_empty();
+        *last_pass.lock() = pass;
+        if has_problems && !verifier.roots.is_retained_by(&Roots::read(branch).await?) {
+            let message = "a collector removed versions while they were verified";
+            return Err(Error::new(ErrorCode::Damaged, message));
+        }
+        Ok(())
+    })
+    .await;
+    let mut report = std::mem::take(&mut *last_pass.lock());
+    report.record_damage(result)?;
+    Ok(report)
 }
 
 impl Verifier<'_> {

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
-use tokio::time::timeout_at;
-use zograph_store::Store;
+use zograph_store::{Refusal, Store};
 
 use crate::member_list::MemberList;
 use crate::membership::{ForwardChanges, Membership};
@@ -114,16 +113,21 @@ impl Cluster {
             let address = &peer.member().address;
             let response = match peer.is_local() {
                 true => self.handle_request(request).await,
-                false => transport.call_in_lane(address, context.get_lane(), request).await?,
+                false => transport.call_in_lane(address, context.priority.into(), request).await?,
             };
             let response = decode_message(&response).ok_or(TransportError::Failed)?;
             self.0.membership.observe_generation(response.generation);
             postcard::from_bytes_exact(response.body).map_err(|_| TransportError::Failed)
         };
-        let result = timeout_at(context.deadline, exchange).await;
-        (result.unwrap_or(Err(TransportError::Failed)))
-            .inspect(|_| peer.record_response())
-            .inspect_err(|_| peer.record_failure())
+        let result = tokio::select! {
+            biased;
+            result = exchange => result,
+            refusal = context.wait_for_end() => match refusal {
+                Refusal::Cancelled => return Err(TransportError::Failed),
+                _ => Err(TransportError::Failed),
+            },
+        };
+        result.inspect(|_| peer.record_response()).inspect_err(|_| peer.record_failure())
     }
 
     /// Whether `message`, which a [`Transport`] has delivered, was sent by [`call`](Self::call).

@@ -16,7 +16,6 @@ mod message;
 mod peer;
 mod placement;
 mod transport;
-mod work;
 
 pub use cluster::{Cluster, WeakCluster};
 pub use local_network::{LocalNetwork, NetworkFault};
@@ -25,4 +24,4 @@ pub use message::{PEER_PROTOCOL, Service};
 pub use peer::Peer;
 pub use placement::{CacheGroup, MAX_GROUP_SIZE};
 pub use transport::{Lane, Transport, TransportError};
-pub use work::{Priority, WorkContext};
+pub use zograph_store::{Priority, WorkContext};

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use zograph_store::Priority;
 
 /// Carries opaque messages to another process, and its responses back.
 #[async_trait]
@@ -33,10 +34,21 @@ pub enum Lane {
     LargeReads,
     /// The calls whose delay causes a takeover.
     Heartbeats,
-    /// The service calls of [`Priority::Read`](crate::Priority). The threads of commits do not run them.
+    /// The service calls of [`Priority::Read`]. The threads of commits do not run them.
     ReadServices,
-    /// The same for [`Priority::Background`](crate::Priority).
+    /// The same for [`Priority::Background`].
     BackgroundServices,
+}
+
+impl From<Priority> for Lane {
+    fn from(priority: Priority) -> Self {
+        match priority {
+            Priority::Control => Self::Heartbeats,
+            Priority::Commit => Self::Commits,
+            Priority::Read => Self::ReadServices,
+            Priority::Background => Self::BackgroundServices,
+        }
+    }
 }
 
 /// Why a call has no response.

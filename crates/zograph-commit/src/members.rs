@@ -73,9 +73,9 @@ impl Node {
     /// Reads the member list, and asks each member for its status.
     pub async fn list_members(&self) -> Result<Vec<MemberStatus>> {
         let peers = self.cluster().read_members().await?;
-        let context = WorkContext::new(Priority::Read, STATUS_TIMEOUT);
+        let context = &WorkContext::new(Priority::Read, STATUS_TIMEOUT);
         let read_status = |peer: Arc<Peer>| async move {
-            let response = self.cluster().call::<ReadCacheUse>(&peer, context, &()).await;
+            let response = self.cluster().call::<ReadCacheUse>(&peer, context.clone(), &()).await;
             MemberStatus {
                 member: peer.member().clone(),
                 cache_used_bytes: response.ok().flatten(),

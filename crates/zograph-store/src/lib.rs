@@ -2,6 +2,7 @@
 //!
 //! A [`Backend`] sends single requests. A [`Store`] adds timeouts, hedging, retries and statistics.
 //! A [`Runtime`] supplies tasks, the wall clock and randomness, so that a simulator can replace them.
+//! A [`WorkContext`] accompanies each task, and a [`WorkQueue`] divides a resource by it.
 
 mod backend;
 mod budget;
@@ -28,6 +29,7 @@ mod store;
 mod tagged;
 mod timing;
 mod window;
+mod work;
 
 /// Makes an `async fn` return a boxed `dyn Future`, so that its body and its destructor are
 /// compiled once instead of in every codegen unit that awaits it. Each call then allocates, so
@@ -64,3 +66,6 @@ pub use timing::{
     record_committer_times, record_follower_times, record_wait, wait_in_phase,
 };
 pub use window::TransferWindow;
+pub use work::{
+    ClientId, FairQueue, Priority, QueueLimits, Refusal, WorkContext, WorkPermit, WorkQueue,
+};

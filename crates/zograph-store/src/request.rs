@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::budget::RetryBudget;
@@ -18,8 +17,8 @@ use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
 use crate::probe::PROBE_PREFIX;
 use crate::{
-    OperationStatistics, Result, Runtime, StoreError, TransferProgress, TransferSize,
-    compute_backoff, run_hedged,
+    OperationStatistics, QueueLimits, Result, Runtime, StoreError, TransferProgress, TransferSize,
+    WorkContext, WorkPermit, WorkQueue, compute_backoff, run_hedged,
 };
 
 /// The timeout of an empty request. Transfer time at `TIMEOUT_BYTES_PER_SECOND` is added.
@@ -54,8 +53,8 @@ pub(crate) struct RequestSender {
     pub(crate) latency: Arc<LatencyEstimator>,
     pub(crate) statistics: Mutex<OperationStatistics>,
     pub(crate) errors: ErrorLog,
-    interactive_permits: Semaphore,
-    bulk_permits: Semaphore,
+    interactive_permits: WorkQueue,
+    bulk_permits: WorkQueue,
     success_count: AtomicU64,
     /// When a get last showed that the link is saturated.
     slow_link_time: Mutex<Option<Instant>>,
@@ -78,8 +77,8 @@ impl RequestSender {
             latency,
             statistics: Mutex::default(),
             errors: ErrorLog::new(operation),
-            interactive_permits: Semaphore::new(max_in_flight),
-            bulk_permits: Semaphore::new(MAX_BULK_IN_FLIGHT),
+            interactive_permits: WorkQueue::new(QueueLimits::with_capacity(max_in_flight)),
+            bulk_permits: WorkQueue::new(QueueLimits::with_capacity(MAX_BULK_IN_FLIGHT)),
             success_count: AtomicU64::new(0),
             slow_link_time: Mutex::default(),
             is_hedged,
@@ -263,10 +262,12 @@ impl RequestSender {
 
     /// Queues for as long as other requests succeed, so that a busy store fails no call and a
     /// stalled store does not hold a long queue for many timeouts.
-    async fn acquire_permit(&self, key: &str, byte_count: u64) -> Result<SemaphorePermit<'_>> {
+    async fn acquire_permit(&self, key: &str, byte_count: u64) -> Result<WorkPermit> {
         let is_bulk = byte_count > MAX_INTERACTIVE_BYTES;
         let permits = if is_bulk { &self.bulk_permits } else { &self.interactive_permits };
-        let mut acquisition = pin!(permits.acquire());
+        // Other requests may share the result, so only dropping the call ends it early.
+        let context = WorkContext::inherit_current();
+        let mut acquisition = pin!(permits.acquire(&context, 1));
         let limit = compute_timeout(byte_count);
         loop {
             let success_count = self.success_count.load(Ordering::Relaxed);

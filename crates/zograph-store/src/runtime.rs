@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{Phase, wait_in_phase};
+use crate::{Phase, WorkContext, wait_in_phase};
 
 /// The environment of one process. The simulator supplies its own.
 pub trait Host: Send + Sync + 'static {
@@ -143,6 +143,7 @@ impl Runtime {
     }
 
     /// Runs `future` in the background until it completes or the returned [`Task`] is dropped.
+    /// It has the priority and the client of the calling task.
     pub fn spawn<F>(&self, future: F) -> Task<F::Output>
     where
         F: Future + Send + 'static,
@@ -150,6 +151,7 @@ impl Runtime {
     {
         let (sender, receiver) = oneshot::channel();
         let (abort_handle, registration) = AbortHandle::new_pair();
+        let future = WorkContext::inherit_current().run(future);
         let guarded = Abortable::new(AssertUnwindSafe(future).catch_unwind(), registration);
         self.host.spawn(Box::pin(guarded.map(|outcome| {
             if let Ok(result) = outcome

@@ -17,8 +17,8 @@ use crate::key::check_key;
 use crate::latency::LatencyEstimator;
 use crate::request::RequestSender;
 use crate::{
-    Backend, ETag, MemoryBackend, Object, Result, Runtime, StoreError, StoreStatistics,
-    SwapOutcome, TransferSize,
+    Backend, ETag, MemoryBackend, Object, Priority, Result, Runtime, StoreError, StoreStatistics,
+    SwapOutcome, TransferSize, WorkContext,
 };
 
 /// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
@@ -53,6 +53,7 @@ pub(crate) struct Shared {
     /// Set if the store may apply a put with `If-Match` to a key that does not exist.
     pub(crate) matches_missing_keys: AtomicBool,
     existence_check_time: parking_lot::Mutex<Duration>,
+    budget: Arc<RetryBudget>,
     gets: RequestSender,
     speculative_gets: Arc<Semaphore>,
     puts: RequestSender,
@@ -106,6 +107,7 @@ impl Store {
             lists: create_sender("list", create_estimator(40, LATE_HEDGE), 64, is_hedged),
             // Nothing waits for a delete on a latency-critical path.
             deletes: create_sender("delete", create_estimator(50, LATE_HEDGE), 16, false),
+            budget,
             runtime,
         };
         Self { shared: Arc::new(shared) }
@@ -120,6 +122,11 @@ impl Store {
     /// Returns the runtime that this store was created with.
     pub fn runtime(&self) -> &Runtime {
         &self.shared.runtime
+    }
+
+    /// Returns the budget of this process's hedges, retries and fallbacks.
+    pub fn get_retry_budget(&self) -> &RetryBudget {
+        &self.shared.budget
     }
 
     /// Reads a whole object, with hedging and retries.
@@ -201,7 +208,7 @@ impl Store {
         if expected.is_some() && matches_missing_keys.load(Ordering::Relaxed) {
             let (start, check_time) = (Instant::now(), &self.shared.existence_check_time);
             deadline = Some(start + MAX_EXISTENCE_CHECK_AGE + *check_time.lock() * 2);
-            match self.get_once(key).await {
+            match WorkContext::from(Priority::Control).run(self.get_once(key)).await {
                 Ok(_) => *check_time.lock() = start.elapsed(),
                 Err(StoreError::NotFound { .. }) => return SwapOutcome::Rejected,
                 Err(error) => return SwapOutcome::Unknown(error),

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
-use zograph_store::{ETag, Object, StoreError, boxed_future};
+use zograph_store::{ETag, Object, Priority, StoreError, WorkContext, boxed_future};
 
 pub(crate) use coalescer::Coalescer;
 pub(crate) use integrity::{read_database_id, read_head_once};
@@ -309,7 +309,8 @@ impl HeadTracker {
         let (store, key, start) =
             (self.scope.store(), self.scope.name().head_key(), Instant::now());
         let pending = self.scope.context.identity.copy_status.get_pending_objects();
-        let object = if is_hedged { store.get(key).await } else { store.get_once(key).await };
+        let get = if is_hedged { store.get(key) } else { store.get_once(key) };
+        let object = WorkContext::from(Priority::Control).run(get).await;
         *self.last_read_latency.lock() = start.elapsed();
         match object {
             Ok(object) => Ok(pending.resolve_object(key, Some(object))),

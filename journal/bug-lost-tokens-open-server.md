@@ -17,15 +17,14 @@ existing databases. In a backup, the hash of the tokens in `backup/state` is the
 | Option | Result |
 |---|---|
 | A third object | Moves the limit, but does not remove it |
-| A flag in the head of `main` | One get to read, but it changes the layout of heads and checkpoints |
+| A flag in the head of `main` | Chosen once heads had tagged fields. One get to read |
 | A settings row of `main`, read with every poll | Every server without tokens would replay all commits of `main`, and answer 503 if that took over 5 s |
-| The same row, read only after a gap in the polling | Chosen |
+| The same row, read only after a gap in the polling | The first fix. A polling server stayed open if the first token was created and both objects were lost between two polls |
 
-The row is written after the list and before the marker, whose body says that the row exists. So a server with tokens never loads `main` for it.
-A server that finds the empty marker of 0.2.0 adds the row, except in a backup, which that write would detach.
+The flag is set after the list and before the marker, whose body says that it is set. So a server with tokens never reads `main` for it.
+A server that finds the empty marker of 0.2.0 sets the flag, except in a backup, which that write would detach.
 
-**Limits.** A loopback server without tokens loads `main` when it starts and after an idle minute. One that is polling stays open until
-it next idles or restarts, if the first token is created elsewhere and both objects are lost between two of its polls.
+**Cost.** A loopback server without tokens also reads the head of `main` with each poll, every 2 s while it has requests.
 
 **Tests.** `revocation::lost_tokens_are_damage_also_if_an_earlier_release_created_them`,
 `revocation::verification_reports_damaged_and_lost_tokens`, `revocation::backup_that_has_lost_its_tokens_is_not_open`.

@@ -208,11 +208,10 @@ impl Job {
 }
 
 impl Transaction {
-    /// Returns whether a job with a write ID, besides the one that this transaction publishes, is
-    /// open or can be restarted.
-    pub async fn has_other_write_jobs(&self) -> Result<bool> {
+    /// Counts, up to `limit`, the jobs with a write ID that are open, or that a client may resend.
+    pub async fn count_write_jobs(&self, limit: usize) -> Result<usize> {
         let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
-        Ok(self.scan(SETTING_TREE, range, 2).await?.len() > 1)
+        Ok(self.scan(SETTING_TREE, range, limit).await?.len())
     }
 }
 

@@ -1,26 +1,25 @@
 //! The object that holds the server's tokens, and the records that prove a loss of it.
 //!
 //! A loopback server is open while the database has never had a token, so a missing object must not
-//! be taken for that. The first token is followed by two records: a row of `main`, which cannot be
-//! lost unnoticed, and then a marker object, which is cheap to poll.
+//! be taken for that. The first token is followed by two records: a flag in the head of `main`,
+//! which cannot be lost unnoticed, and then a marker object, which is readable if `main` is damaged.
 
 use zograph_store::{
     Object, StoreError, boxed_future, decode_object, encode_object, read_format_version,
 };
 
-use crate::format::SETTING_TREE;
 use crate::identity::publication::{
     Completion, PendingObjects, complete_publication, read_optional_object, read_publication,
     read_state,
 };
-use crate::operations::{HAS_TOKENS_KEY, MaintenanceOperation, Request};
-use crate::{ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
+use crate::operations::{MaintenanceOperation, Request};
+use crate::{MAIN_BRANCH, Node, Result};
 
 /// The server's list of tokens. A copy without it would be open to every local user.
 pub const TOKENS_KEY: &str = "access/tokens";
 
 /// It is outside `access/`, so a loss of that prefix leaves it. Its body is `true`, or empty if
-/// release 0.2.0 wrote it, which added no row to `main`.
+/// release 0.2.0 wrote it, which set no flag in `main`.
 const MARKER_KEY: &str = "has-tokens";
 
 impl Node {
@@ -30,12 +29,12 @@ impl Node {
     #[boxed_future]
     pub async fn read_tokens_object(&self) -> Result<(Option<Object>, bool)> {
         match self.poll_tokens_object().await? {
-            (None, _) if self.has_tokens_row().await? => self.fetch_tokens_object(true).await,
+            (None, _) if self.has_tokens_flag().await? => self.fetch_tokens_object(true).await,
             result => Ok(result),
         }
     }
 
-    /// Like [`read_tokens_object`](Self::read_tokens_object), but it does not load `main`, so it
+    /// Like [`read_tokens_object`](Self::read_tokens_object), but it does not read `main`, so it
     /// returns `None` if both the object and the marker are lost.
     #[boxed_future]
     pub async fn poll_tokens_object(&self) -> Result<(Option<Object>, bool)> {
@@ -72,15 +71,9 @@ impl Node {
         Ok((object, is_recorded))
     }
 
-    #[boxed_future]
-    async fn has_tokens_row(&self) -> Result<bool> {
-        let read_row = |snapshot: Snapshot| async move {
-            Ok(snapshot.get_row(SETTING_TREE, &HAS_TOKENS_KEY).await?.unwrap_or(false))
-        };
-        match self.get_branch(MAIN_BRANCH)?.read_system_trees(read_row).await {
-            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
-            result => result,
-        }
+    async fn has_tokens_flag(&self) -> Result<bool> {
+        let stored = self.get_branch(MAIN_BRANCH)?.read_head().await?;
+        Ok(stored.is_some_and(|stored| stored.head.state.control.has_tokens))
     }
 
     /// Records that `access/tokens` exists. This is a write to `main`, but it adds no version.

@@ -57,7 +57,11 @@ impl Graph<'_> {
             // The rarer operations are boxed to keep the future of every commit small.
             Mutation::Delete { table, key, detach } => {
                 let table = schema.get_table(&table)?;
-                Box::pin(self.delete_row(table, &table.convert_key(key)?, detach)).await.map(drop)
+                let key = table.convert_key(key)?;
+                if !Box::pin(self.delete_row(table, &key, detach)).await? && !table.is_edge() {
+                    self.absent_deletions.push((table.id, key));
+                }
+                Ok(())
             }
             Mutation::ReplaceEdges { table, from, to, rows } => {
                 let table = schema.get_table(&table)?;

@@ -38,6 +38,8 @@ pub struct Graph<'a> {
     pub(crate) written_rows: Vec<(TableId, Bytes)>,
     /// Keys of the deleted nodes, which must have no edges and own no rows.
     pub(crate) deleted_nodes: Vec<(TableId, Bytes)>,
+    /// Keys of the absent nodes that `delete` mutations have named.
+    pub(crate) absent_deletions: Vec<(TableId, Bytes)>,
     pub(crate) encoder: RowEncoder,
     changed_table_names: Vec<String>,
     pub(crate) changed_row_count: usize,
@@ -52,6 +54,7 @@ impl<'a> Graph<'a> {
             stored_schema: None,
             written_rows: Vec::new(),
             deleted_nodes: Vec::new(),
+            absent_deletions: Vec::new(),
             encoder: RowEncoder::default(),
             changed_table_names: Vec::new(),
             changed_row_count: 0,

@@ -49,7 +49,7 @@ pub use json::{check_json_integers, parse_exact_json};
 pub use key::{encode_key_value, get_prefix_end};
 pub use mutation::{Mutation, MutationBatch, Precondition};
 pub use ownership::{OWNER_INDEX_NAME, OwnerDefinition};
-pub use prefetch::{evaluate_batch, prefetch_all_reads};
+pub use prefetch::{BatchOutcome, evaluate_batch, prefetch_all_reads};
 pub use record::{Name, Record};
 pub use replace::ReplacedRows;
 pub use rewritten_rows::REWRITTEN_ROW_TREE;

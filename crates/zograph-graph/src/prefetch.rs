@@ -15,7 +15,7 @@ use zograph_commit::{ErrorCode, Prefetcher, Result, Transaction, WriteVisibility
 use zograph_table::{KeyRange, TreeId};
 
 use crate::{
-    Direction, Graph, Mutation, MutationBatch, Precondition, Record, Schema, SortOrder,
+    Direction, Graph, Mutation, MutationBatch, Precondition, Record, Schema, SortOrder, TableId,
     TableSchema, Value, existence::check_cached_existence, run_sorted_lookups,
     sort_order::Selection,
 };
@@ -27,18 +27,26 @@ const MAX_WINDOW_READ_COUNT: usize = 1 << 15;
 /// which first waits after its last step, loads its endpoints and its own keys in one round trip.
 const MAX_COMPLETED_STEP_COUNT: usize = 256;
 
-/// Applies the [`MutationBatch`] in `encoded_batch`, checks the constraints, and returns the names
-/// of the changed tables.
+/// What a [`MutationBatch`] has done.
+pub struct BatchOutcome {
+    /// The names of the changed tables.
+    pub tables: Vec<String>,
+    /// The keys of the absent nodes that `delete` mutations have named. They leave no tombstone.
+    pub absent_deletions: Vec<(TableId, Bytes)>,
+}
+
+/// Applies the [`MutationBatch`] in `encoded_batch`, and checks the constraints.
 pub async fn evaluate_batch(
     encoded_batch: &[u8],
     transaction: &mut Transaction,
-) -> Result<Vec<String>> {
+) -> Result<BatchOutcome> {
     // It shares the time slice, so an evaluation that only yields does not start it.
     let prefetcher = transaction.create_prefetcher();
     let evaluation = pin!(async {
         let mut graph = Graph::open(transaction).await?;
         graph.apply_batch(MutationBatch::decode(encoded_batch)?).await?;
-        graph.finish().await
+        let absent_deletions = std::mem::take(&mut graph.absent_deletions);
+        Ok(BatchOutcome { tables: graph.finish().await?, absent_deletions })
     });
     let prefetch = pin!(async {
         // The evaluation repeats any read that fails here, and reports the error.

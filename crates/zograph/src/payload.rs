@@ -91,8 +91,13 @@ impl Evaluator for PayloadEvaluator {
         // The rarer kinds are boxed to keep the future of a small commit small.
         let result = match PayloadKind::find(payload) {
             Some(PayloadKind::Mutations) => {
-                let tables = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
-                CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
+                let outcome = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
+                let details = CommitDetails::new(CommitKind::Commit, outcome.tables);
+                details.attach(transaction);
+                if !outcome.absent_deletions.is_empty() {
+                    load::record_absent_deletions(outcome.absent_deletions, &details, transaction)
+                        .await?;
+                }
                 attach_counts(Bytes::new(), transaction).await?
             }
             Some(PayloadKind::Query) if is_plan || query::is_statement(&payload[1..]) => {

@@ -37,6 +37,8 @@ pub struct Control {
     pub jobs: Vec<OpenJob>,
     /// What the collector has fenced off.
     pub bounds: Bounds,
+    /// Only in `main`: whether the database has had a token.
+    pub has_tokens: bool,
 }
 
 /// The collector's fence: no new reference may point below these bounds.
@@ -142,6 +144,7 @@ impl Control {
             }
             Edit::CloseJob(id) => self.jobs.retain(|job| job.id != *id),
             Edit::RaiseBounds(bounds) => self.bounds = *bounds,
+            Edit::RecordTokens => self.has_tokens = true,
         }
         if edit.invalidates_evaluations() {
             self.revision = position;

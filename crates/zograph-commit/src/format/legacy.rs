@@ -252,6 +252,7 @@ impl From<LegacyLogState> for LogState {
             requested_position: state.requested_position,
             jobs: convert_all(state.jobs),
             bounds: state.bounds,
+            has_tokens: false,
         };
         let LegacyLogState { position, version, time_ms, .. } = state;
         Self { position, version, time_ms, control: Arc::new(control) }

@@ -89,6 +89,8 @@ pub enum Edit {
     },
     CloseJob(JobId),
     RaiseBounds(Bounds),
+    /// Records in `main` that the database has had a token.
+    RecordTokens,
 }
 
 impl Edit {

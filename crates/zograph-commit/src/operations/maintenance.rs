@@ -18,7 +18,6 @@ use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
 pub(crate) const DELETION_FENCE_KEY: Bytes = Bytes::from_static(b"deletion-fence");
 /// Holds the position up to which the expired results have been erased.
 pub(crate) const ERASED_POSITION_KEY: Bytes = Bytes::from_static(b"erased-results");
-pub(crate) const HAS_TOKENS_KEY: Bytes = Bytes::from_static(b"has-tokens");
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum MaintenanceOperation {
@@ -95,7 +94,7 @@ impl MaintenanceOperation {
                 let fence = transaction.snapshot().position() + 1;
                 transaction.put(SETTING_TREE, DELETION_FENCE_KEY, encode_row(&fence));
             }
-            Self::RecordTokens => transaction.put(SETTING_TREE, HAS_TOKENS_KEY, encode_row(&true)),
+            Self::RecordTokens => transaction.edits.push(Edit::RecordTokens),
         }
         Ok(Bytes::new())
     }

@@ -17,7 +17,7 @@ pub use job_status::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, SINGLE_BRANCH_SUFFIX};
 pub(crate) use jobs::{FirstJob, JobOperation, encode_first_job_key, encode_write_id_key};
 pub(crate) use maintenance::{
-    DELETION_FENCE_KEY, ERASED_POSITION_KEY, HAS_TOKENS_KEY, MaintenanceOperation, RewriteWriter,
+    DELETION_FENCE_KEY, ERASED_POSITION_KEY, MaintenanceOperation, RewriteWriter,
 };
 pub(crate) use names::NameOperation;
 pub(crate) use pins::PinOperation;

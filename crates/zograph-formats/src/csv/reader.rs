@@ -149,9 +149,22 @@ impl Layout {
     /// Overwrites the columns of `row` that the file has. Returns false for a blank record.
     fn parse_record(&self, record: &str, fields: &[Field<'_>], row: &mut Row) -> Result<bool> {
         let is_blank = |field: &Field<'_>| !field.is_quoted && field.text.trim_ascii().is_empty();
-        if fields.iter().all(is_blank) {
+        if !fields.iter().all(is_blank) {
+            return self.parse_row(record, fields, row).map(|()| true);
+        }
+        // A blank record is also a valid row if the file leaves its whole key to the load.
+        let has_key = (0..self.target.table.key_column_count)
+            .any(|position| !self.omitted_positions.contains(&position));
+        if has_key || self.parse_row(record, fields, row).is_err() {
             return Ok(false);
         }
+        Err(create_invalid_request_error(
+            "the line has no values, so it may be blank or a row of nulls with a generated key; \
+             remove it, or write its nulls as NA and pass --null-value NA",
+        ))
+    }
+
+    fn parse_row(&self, record: &str, fields: &[Field<'_>], row: &mut Row) -> Result<()> {
         // Concatenated files repeat the byte-order mark too.
         let line = record.trim_start_matches(BYTE_ORDER_MARK).trim_end_matches('\r');
         if self.header.as_deref() == Some(line) {
@@ -184,7 +197,7 @@ impl Layout {
                 None => return Err(reject_unnamed_value(index, &field.text, "header")),
             }
         }
-        Ok(true)
+        Ok(())
     }
 
     /// Refuses a valid `record` whose first and last lines are valid rows if its quotes are text.

@@ -46,10 +46,10 @@ impl Database {
         mutations: Json,
     ) -> Result<Vec<String>> {
         let mut transaction = Transaction::new(self.0.clone());
-        let tables =
+        let outcome =
             evaluate_batch(&encode_batch(preconditions, mutations), &mut transaction).await?;
         self.0 = transaction.into_test_snapshot();
-        Ok(tables)
+        Ok(outcome.tables)
     }
 
     async fn commit(&mut self, mutations: Json) -> Result<Vec<String>> {

@@ -65,8 +65,6 @@ struct Cache {
     tokens: StoredTokens,
     /// When the read that returned `principals` started.
     read_time: Option<Instant>,
-    /// When that read ended.
-    read_end_time: Option<Instant>,
     /// The time of the last request, while the background task runs.
     request_time: Option<Instant>,
     /// Whether the database has had a token. Revoking the last one does not open it again.
@@ -212,18 +210,9 @@ impl Authenticator {
         }
     }
 
-    /// Whether the next read must look in `main` if it finds no token object. A server that has
-    /// polled without interruption has seen any token that was stored for `MAX_AGE`, and reading
-    /// `main` each time would make every server replay all of its commits.
-    fn must_confirm_absence(&self) -> bool {
-        let cache = self.cache.lock();
-        let has_polled_recently = cache.read_end_time.is_some_and(|time| time.elapsed() < MAX_AGE);
-        cache.has_seen_token || (self.is_open_without_tokens && !has_polled_recently)
-    }
-
     /// Changed tokens, or their absence, may be those of a database that has replaced this one.
     async fn read_own_tokens(&self) -> Result<StoredTokens> {
-        let (object, is_recorded) = match self.must_confirm_absence() {
+        let (object, is_recorded) = match self.is_open_without_tokens || self.has_seen_token() {
             true => self.node.read_tokens_object().await?,
             false => self.node.poll_tokens_object().await?,
         };
@@ -257,7 +246,6 @@ impl Authenticator {
                 (cache.principals, cache.tokens) = (principals, tokens);
             }
             cache.read_time = Some(start_time);
-            cache.read_end_time = Some(Instant::now());
         });
         *last_read = Some((start_time, result.clone()));
         result

@@ -175,9 +175,7 @@ async fn server_on_a_backup_does_not_write_to_it_to_record_the_tokens() {
     zograph_maintenance::back_up_database(node, destination, Default::default()).await.unwrap();
 }
 
-/// A known issue: a server that polls without interruption does not read `main`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the server is still open")]
 async fn tokens_that_are_created_and_lost_between_two_polls_close_the_server() {
     let (backend, service, polling_service) = open_two_services().await;
     assert_eq!(read_anonymously(&polling_service).await, 200);

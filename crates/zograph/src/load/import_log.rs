@@ -2,6 +2,7 @@
 //!
 //! An import writes only the rows that differ, and a later commit can write the same rows again. So
 //! the rows do not show which files were imported, and the log entry of each import lists them.
+//! Likewise, the deletion of an absent file changes no row, so its log entry lists the file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
-use zograph_graph::TableId;
+use zograph_formats::scip::ScipTable;
+use zograph_graph::{Schema, TableId};
+use zograph_store::boxed_future;
 use zograph_table::KeyRange;
 
 use super::kept_files::ImportScope;
@@ -18,6 +21,8 @@ use crate::history::CommitDetails;
 
 /// The most bytes of file keys that one log entry lists.
 pub(super) const MAX_RECORDED_KEY_BYTES: usize = 4 << 20;
+/// The prefix of every repository's key. A commit that lists absent files writes this key itself.
+const IMPORT_KEY_PREFIX: &str = "import/";
 const LOG_PAGE_LENGTH: usize = 4_096;
 const MAX_LOG_PAGE_BYTES: usize = 4 << 20;
 
@@ -50,7 +55,7 @@ impl ImportRecord {
 
     /// Two imports can have a path in common only if this key of one starts with that of the other.
     fn encode_repository_key(&self) -> Bytes {
-        format!("import/{}/", self.repository).into()
+        format!("{IMPORT_KEY_PREFIX}{}/", self.repository).into()
     }
 
     fn may_share_files(&self, other: &Self) -> bool {
@@ -77,6 +82,25 @@ impl ImportRecord {
     }
 }
 
+/// Lists those of the absent nodes `keys` that may be files in the log entry of `transaction`, which
+/// has deleted them, if an import may be about to create them.
+#[boxed_future]
+pub(crate) async fn record_absent_deletions(
+    mut keys: Vec<(TableId, Bytes)>,
+    details: &CommitDetails,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    let (schema, suffix) = (Schema::read(transaction).await?, ScipTable::File.format_name(""));
+    keys.retain(|(id, _)| {
+        schema.find_table_by_id(*id).is_some_and(|it| it.name.ends_with(&suffix))
+    });
+    if !keys.is_empty() && transaction.count_write_jobs(1).await? > 0 {
+        transaction.put(SETTING_TREE, IMPORT_KEY_PREFIX.into(), Bytes::new());
+        details.attach_with(&encode_row(&keys), transaction);
+    }
+    Ok(())
+}
+
 /// The kind of commit that last wrote a row.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Writer {
@@ -95,7 +119,8 @@ pub(super) enum Writer {
 pub(super) struct ConcurrentCommits {
     /// By version, except for [`Writer::Commit`].
     writers: BTreeMap<u64, Writer>,
-    /// The files of the import that other imports have too, with the version of the last of those.
+    /// The files of the import that other imports have too, or that were deleted while absent, each
+    /// with the version of the last such commit.
     pub(super) imported_files: BTreeMap<Bytes, u64>,
     /// The repositories that other imports have pruned.
     pub(super) pruned_repositories: BTreeSet<String>,
@@ -118,7 +143,11 @@ impl ConcurrentCommits {
             before_version = entries.last().map_or(0, |entry| entry.version);
             for entry in entries.iter().filter(|entry| entry.version > checked_version) {
                 let writer = match CommitDetails::decode_attachment(entry)? {
-                    (CommitKind::Commit, _) => continue,
+                    (CommitKind::Commit, None) => continue,
+                    (CommitKind::Commit, Some(keys)) => {
+                        commits.add_deletions(entry.version, decode_row("log entry", keys)?, scope);
+                        continue;
+                    }
                     (CommitKind::Load, None) => Writer::TableLoad,
                     (CommitKind::Load, Some(record)) => {
                         commits.add_import(
@@ -134,6 +163,18 @@ impl ConcurrentCommits {
             }
         }
         Ok(commits)
+    }
+
+    /// `keys` are the absent nodes that the commit `version` has deleted.
+    fn add_deletions(&mut self, version: u64, keys: Vec<(TableId, Bytes)>, scope: &ImportScope) {
+        for (table, key) in keys {
+            if table == scope.record.files
+                && scope.contains_file(&key)
+                && !scope.must_overwrite(&key)
+            {
+                self.imported_files.entry(key).or_insert(version);
+            }
+        }
     }
 
     /// Imports must be added newest first.

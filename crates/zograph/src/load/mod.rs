@@ -50,6 +50,7 @@ pub(crate) use scip::is_cleanup_pending;
 pub use api::*;
 pub use export::{ExportRequest, ExportSummary, TableExporter};
 pub(crate) use export::{TableScan, decode_entries};
+pub(crate) use import_log::record_absent_deletions;
 pub use inline::SmallImport;
 pub use progress::LoadProgress;
 pub(crate) use publish::evaluate;

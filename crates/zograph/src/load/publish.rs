@@ -121,7 +121,7 @@ async fn publish_runs(
         record.backdated_version = (!scope.kept_keys.is_empty()).then_some(scope.first_version);
         // The log never expires, and only a job that has started can need the list.
         match &mut record.file_keys {
-            Some(keys) if transaction.has_other_write_jobs().await? => {
+            Some(keys) if transaction.count_write_jobs(2).await? > 1 => {
                 keys.retain(|key| !scope.kept_keys.contains(key));
             }
             keys => *keys = None,

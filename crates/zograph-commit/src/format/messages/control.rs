@@ -31,6 +31,8 @@ pub struct LogStateMessage {
     jobs: Vec<JobMessage>,
     #[prost(message, required, tag = "10")]
     bounds: BoundsMessage,
+    #[prost(bool, tag = "11")]
+    has_tokens: bool,
 }
 
 #[derive(Message)]
@@ -121,6 +123,7 @@ impl Tagged for LogState {
             requested_position: self.control.requested_position,
             jobs: OpenJob::to_messages(&self.control.jobs),
             bounds: self.control.bounds.to_message(),
+            has_tokens: self.control.has_tokens,
         }
     }
 
@@ -133,6 +136,7 @@ impl Tagged for LogState {
             requested_position: message.requested_position,
             jobs: OpenJob::from_messages(message.jobs)?,
             bounds: Bounds::from_message(message.bounds)?,
+            has_tokens: message.has_tokens,
         };
         Some(Self {
             position: check_counter(message.position)?,

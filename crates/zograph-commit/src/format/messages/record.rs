@@ -78,7 +78,7 @@ struct AttemptReplyMessage {
 
 #[derive(Message)]
 pub struct EditMessage {
-    #[prost(oneof = "EditKind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10")]
+    #[prost(oneof = "EditKind", tags = "1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11")]
     kind: Option<EditKind>,
 }
 
@@ -104,6 +104,8 @@ enum EditKind {
     CloseJob(Vec<u8>),
     #[prost(message, tag = "10")]
     RaiseBounds(BoundsMessage),
+    #[prost(message, tag = "11")]
+    RecordTokens(()),
 }
 
 #[derive(Message)]
@@ -267,6 +269,7 @@ impl Tagged for Edit {
             }),
             Self::CloseJob(id) => EditKind::CloseJob(encode_id(id.0)),
             Self::RaiseBounds(bounds) => EditKind::RaiseBounds(bounds.to_message()),
+            Self::RecordTokens => EditKind::RecordTokens(()),
         };
         EditMessage { kind: Some(kind) }
     }
@@ -305,6 +308,7 @@ impl Tagged for Edit {
             },
             EditKind::CloseJob(id) => Self::CloseJob(JobId(decode_id(id)?)),
             EditKind::RaiseBounds(bounds) => Self::RaiseBounds(Bounds::from_message(bounds)?),
+            EditKind::RecordTokens(()) => Self::RecordTokens,
         })
     }
 }

@@ -229,3 +229,23 @@ async fn load_does_not_overwrite_a_concurrent_row_with_a_generated_key() {
     let (result, ()) = tokio::join!(loader.load(request), write_concurrently);
     assert_error(&result.unwrap_err(), ErrorCode::Conflict, &["written by another commit"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn load_refuses_a_blank_line_only_if_it_is_also_a_valid_row() {
+    let database = create_database(create_delayed_store(1)).await;
+    let text = "CREATE NODE TABLE Pair(_id INT64 PRIMARY KEY, a INT64, b STRING)";
+    database.query(QueryRequest::new(text)).await.unwrap();
+    for file in [("Note", "line\n1\n\n2\n"), ("Pair", "a,b\r\n1,x\r\n,\r\n")] {
+        let error = database.load(create_request(&[file], <_>::default())).await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["line 3", "row of nulls"]);
+    }
+    let files = [
+        ("Note", "line\n1\n\"\"\n"),
+        ("Note", "_id,line\n2,2\n,\n"),
+        ("Pair", "a,b\n1,x\n\n"),
+        ("Cites", "from,to,line\n1,1,1\n,,\n"),
+    ];
+    database.load(create_request(&files, <_>::default())).await.unwrap();
+    let tables = read_checked_tables(&get_snapshot(&database, None).await).await;
+    assert_eq!(["Note", "Pair", "Cites"].map(|table| tables[table].len()), [4, 1, 1]);
+}

@@ -87,7 +87,7 @@ async fn an_import_undoes_every_edit_of_its_files() {
 #[tokio::test(start_paused = true)]
 async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
     let (mut kept_count, mut overwritten_count) = (0, 0);
-    for seed in 0..12 {
+    for seed in 0..16 {
         let cluster = Cluster::new(seed);
         let (database, indexer) = (cluster.open_database().await, cluster.open_database().await);
         let mut files = draw_files(&cluster);
@@ -99,8 +99,14 @@ async fn a_large_import_keeps_and_reports_the_files_that_change_meanwhile() {
         let mut notes = files.clone();
 
         let indexed = draw_files(&cluster);
-        let import =
-            import_documents(&database, enlarge_index(indexed.values().cloned().collect()), true);
+        let import = async {
+            // With the last seeds, some writes precede the import, which then overwrites them.
+            if seed >= 12 {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+            import_documents(&database, enlarge_index(indexed.values().cloned().collect()), true)
+                .await
+        };
         let write_file = async |_| {
             tokio::time::sleep(Duration::from_millis(cluster.draw_below(700))).await;
             let path = draw_path(&cluster);
@@ -232,4 +238,29 @@ async fn a_large_import_keeps_the_added_columns_that_are_set_at_any_time() {
         commit_json(&database, json!([drop_team])).await.unwrap();
         assert_equal_to_fresh_import(&database, &files).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_of_an_existing_and_a_new_file_precedes_or_follows_a_large_import() {
+    let mut overlap_count = 0;
+    for delay_ms in (0..900).step_by(30) {
+        let cluster = Cluster::new(delay_ms);
+        let (database, indexer) = (cluster.open_database().await, cluster.open_database().await);
+        let paths = ["existing.py", "new.py"];
+        import_documents(&database, vec![draw_document(&cluster, paths[0])], false).await.unwrap();
+        let documents = enlarge_index(paths.map(|path| draw_document(&cluster, path)).into());
+        let deletion = async {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            let keys = paths.map(|path| json!({"path": format!("repo/{path}")}));
+            let mutations = keys.map(|key| json!({"op": "delete", "table": "File", "key": key}));
+            commit_json(&indexer, json!(mutations)).await.unwrap()
+        };
+        let (response, deletion_version) =
+            futures::join!(import_documents(&database, documents, false), deletion);
+        let mut rows = list_rows(&database, "File").await;
+        rows.retain(|row| !row.starts_with("repo/empty/"));
+        assert_ne!(rows.len(), 1, "no serial order gives {rows:?}, with delay_ms = {delay_ms}");
+        overlap_count += u32::from(deletion_version < response.unwrap().version && rows.is_empty());
+    }
+    assert!(overlap_count > 0);
 }

@@ -35,6 +35,8 @@ pub(crate) struct RetryPolicy {
     pub total_timeout: Duration,
     /// Whether to resend after a 429 or 503. Resending multiplies the offered load of an overload.
     pub retries_refusals: bool,
+    /// Whether to resend `resend_delay` after a refusal, instead of waiting as the server asks.
+    pub ignores_retry_after: bool,
     /// The server of the first attempt; `None` chooses one at random.
     pub first_server: Option<usize>,
 }
@@ -46,6 +48,7 @@ impl Default for RetryPolicy {
             resend_delay: PROXY_TIMEOUT,
             total_timeout,
             retries_refusals: true,
+            ignores_retry_after: false,
             first_server: None,
         }
     }
@@ -88,9 +91,12 @@ impl Attempts {
             Ok(response) if response.is_refusal() => {
                 self.refusal_count += 1;
                 self.is_retry_after_missing |= response.retry_after.is_none();
-                policy
-                    .retries_refusals
-                    .then(|| response.retry_after.unwrap_or_default().max(backoff))
+                let delay = if policy.ignores_retry_after {
+                    policy.resend_delay
+                } else {
+                    response.retry_after.unwrap_or_default().max(backoff)
+                };
+                policy.retries_refusals.then_some(delay)
             }
             Ok(response) if !response.is_retryable() => None,
             Err(RequestError::NotSent(_)) => Some(backoff),

@@ -1,12 +1,15 @@
-//! Faults of single server processes and of their network links.
+//! Faults of single server processes and of their network links, and events of the whole cluster.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use zograph_emulator::Faults;
 
 use crate::cluster::{Cluster, Link, LinkState};
 
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
+const ROLLING_RESTART_STEP_COUNT: usize = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum ServerFault {
@@ -81,5 +84,56 @@ impl ServerFault {
             _ => set_links(LinkState::Open),
         }
         Ok(())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub(crate) enum ClusterEvent {
+    /// New processes replace the servers, a tenth at a time.
+    RollingRestart,
+    /// The number of servers doubles, and then halves.
+    Resize,
+    /// SIGKILL for all servers, then new processes at once.
+    RestartAll,
+    /// The store refuses 30% of the requests, and delays 60% by 1 to 5 s.
+    Brownout,
+}
+
+impl ClusterEvent {
+    /// Returns when the event has ended. All but `RestartAll` take at least `duration`.
+    pub(crate) async fn inject(self, cluster: &Cluster, duration: Duration) -> Result<()> {
+        let server_count = cluster.get_server_count();
+        match self {
+            Self::RollingRestart => {
+                let server_indexes = Vec::from_iter(0..server_count);
+                let steps =
+                    server_indexes.chunks(server_count.div_ceil(ROLLING_RESTART_STEP_COUNT));
+                let step_duration = duration / steps.len() as u32;
+                for step in steps {
+                    let end = Instant::now() + step_duration;
+                    try_join_all(step.iter().map(|index| cluster.replace_server(*index))).await?;
+                    tokio::time::sleep_until(end.into()).await;
+                }
+                Ok(())
+            }
+            Self::Resize => {
+                cluster.set_server_count(2 * server_count).await?;
+                tokio::time::sleep(duration).await;
+                cluster.set_server_count(server_count).await
+            }
+            Self::RestartAll => cluster.restart_all_servers().await,
+            Self::Brownout => {
+                let faults = Faults {
+                    seed: rand::random(),
+                    stall: 0.6,
+                    slow_down_burst: 0.3,
+                    burst_duration_ms: 0,
+                    ..Faults::default()
+                };
+                cluster.store.set_faults(faults).await?;
+                tokio::time::sleep(duration).await;
+                cluster.store.set_faults(Faults::default()).await
+            }
+        }
     }
 }

@@ -15,7 +15,7 @@ impl Cluster {
         let mut shared_cores = list_allowed_cores()?;
         let mut shared_process_ids = vec![std::process::id()];
         shared_process_ids.extend(self.store.read_usage().map(|usage| usage.process_id));
-        for (index, server) in self.servers.iter().enumerate() {
+        for (index, server) in self.list_servers().iter().enumerate() {
             let usage = server.read().process.as_ref().and_then(|process| process.read_usage());
             let process_id =
                 usage.context("only a running local server can be isolated")?.process_id;

@@ -1,6 +1,7 @@
 //! The system under test: server processes, a store, and the network links between them.
 
 mod affinity;
+mod deployment;
 mod emulator;
 mod options;
 mod process;
@@ -12,7 +13,6 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -42,7 +42,11 @@ pub(crate) enum Link {
 pub(crate) struct Cluster {
     options: ClusterOptions,
     proxied_links: Vec<Link>,
-    servers: Vec<RwLock<Server>>,
+    /// Clients use the first `server_count` slots.
+    server_slots: Vec<RwLock<Server>>,
+    server_count: AtomicUsize,
+    /// Overrides the executable of `options`.
+    replacement_executable: Mutex<Option<PathBuf>>,
     pub store: ObjectStore,
     client: HttpClient,
     local_listeners: LocalListeners,
@@ -88,8 +92,10 @@ impl Cluster {
             let url = url.trim_end_matches('/').to_owned();
             servers.push(RwLock::new(Server { url, ..Server::default() }));
         }
+        let mut server_count = servers.len();
         if servers.is_empty() {
-            servers.resize_with(options.server_count.into(), RwLock::default);
+            server_count = options.server_count.into();
+            servers.resize_with(2 * server_count, RwLock::default);
         }
         let local_listeners = LocalListeners::default();
         Ok(Self {
@@ -98,7 +104,9 @@ impl Cluster {
             local_listeners,
             options: options.clone(),
             proxied_links: links.to_vec(),
-            servers,
+            server_slots: servers,
+            server_count: AtomicUsize::new(server_count),
+            replacement_executable: Mutex::default(),
             log_directory,
             temporary_directory: Mutex::new(Some(temporary_directory)),
             started_count: AtomicUsize::new(0),
@@ -113,16 +121,26 @@ impl Cluster {
     }
 
     pub(crate) fn get_server_count(&self) -> usize {
-        self.servers.len()
+        self.server_count.load(Ordering::Relaxed)
+    }
+
+    fn list_servers(&self) -> &[RwLock<Server>] {
+        &self.server_slots[..self.get_server_count()]
+    }
+
+    /// Returns the servers that are in the same zone as `server_index`.
+    pub(crate) fn list_zone_members(&self, server_index: usize) -> Vec<usize> {
+        let zone_count = self.options.zone_count.get();
+        (server_index % zone_count..self.get_server_count()).step_by(zone_count).collect()
     }
 
     /// Chooses a random server on another host than `server_index`, or else any other server. Like
     /// a load balancer, a client does not resend to the machine that has just failed it.
     pub(crate) fn choose_other_server(&self, server_index: usize) -> usize {
         let get_host = |index: usize| {
-            self.servers[index].read().url.rsplit_once(':').map(|(host, _)| host.to_owned())
+            self.server_slots[index].read().url.rsplit_once(':').map(|(host, _)| host.to_owned())
         };
-        let count = self.servers.len();
+        let count = self.get_server_count();
         let choose = || (server_index + rand::random_range(1..count.max(2))) % count;
         let draw_count = if self.owns_servers() { 0 } else { MAX_HOST_DRAWS };
         let mut candidates = std::iter::repeat_with(choose).take(draw_count);
@@ -135,7 +153,7 @@ impl Cluster {
     }
 
     pub(crate) fn build_url(&self, server_index: usize, path: &str) -> String {
-        [&self.servers[server_index].read().url, path].concat()
+        [&self.server_slots[server_index].read().url, path].concat()
     }
 
     pub(crate) fn get_log_directory(&self) -> &Path {
@@ -153,7 +171,9 @@ impl Cluster {
     /// Creates the command `zograph SUBCOMMAND`, directed at the store, or at a server if the
     /// store is unknown.
     fn create_command(&self, subcommand: &str) -> Result<Command> {
-        let mut command = create_command(&self.options.find_executable()?);
+        let replacement = self.replacement_executable.lock().clone();
+        let executable = replacement.map_or_else(|| self.options.find_executable(), Ok)?;
+        let mut command = create_command(&executable);
         command.arg(subcommand);
         if self.owns_servers() || self.options.store_url.is_some() {
             self.store.configure_command(&mut command)?;
@@ -181,15 +201,15 @@ impl Cluster {
         Ok(command)
     }
 
-    /// Starts a server that receives no traffic from `build_url`.
-    pub(crate) async fn start_server(&self) -> Result<Server> {
+    /// Starts a server in the zone of `server_index`. It receives no traffic from `build_url`.
+    pub(crate) async fn start_server(&self, server_index: usize) -> Result<Server> {
         let mut command = self.create_command("serve")?;
         // The overload scenarios create tokens for some clients, and the others have none.
         command.arg("--allow-unauthenticated");
         command.args(["--listen", "127.0.0.1:0"]).args(&self.options.server_arguments);
         // A variable, so that one of `server_arguments` can override it.
         command.env("ZOGRAPH_CACHE_MIB", self.options.cache_mib.to_string());
-        let default_threads = (self.servers.len() > 32).then_some(2);
+        let default_threads = (self.get_server_count() > 32).then_some(2);
         if let Some(thread_count) = self.options.server_threads.or(default_threads) {
             command.args(["--threads", &thread_count.to_string()]);
         }
@@ -208,7 +228,7 @@ impl Cluster {
             proxies.push((link, proxy));
         }
         let ordinal = self.started_count.fetch_add(1, Ordering::Relaxed);
-        command.env("ZOGRAPH_ZONE", format!("zone-{}", ordinal % self.options.zone_count));
+        command.env("ZOGRAPH_ZONE", format!("zone-{}", server_index % self.options.zone_count));
         let log_path = self.log_directory.join(format!("server-{ordinal}.log"));
         let process = Process::start(command, &log_path).await?;
         let mut url = format!("http://{}", process.address);
@@ -236,7 +256,7 @@ impl Cluster {
 
     /// Kills a server with SIGKILL. Clients continue to send to its address.
     pub(crate) fn kill_server(&self, server_index: usize) {
-        let mut server = self.servers[server_index].write();
+        let mut server = self.server_slots[server_index].write();
         self.record_unexpected_exit(&mut server);
         if let Some(process) = server.process.take() {
             self.retired_usage.lock().extend(process.read_usage());
@@ -246,44 +266,40 @@ impl Cluster {
 
     /// Sends a server SIGTERM, after which its exit with status 0 is no crash.
     pub(crate) fn terminate_server(&self, server_index: usize) {
-        if let Some(process) = &mut self.servers[server_index].write().process {
+        if let Some(process) = &mut self.server_slots[server_index].write().process {
             process.terminate();
         }
     }
 
     /// Sends a server SIGTERM, and waits for its exit.
     pub(crate) async fn stop_server(&self, server_index: usize) -> Result<()> {
-        let process = self.servers[server_index].write().process.take();
+        let process = self.server_slots[server_index].write().process.take();
         process.with_context(|| format!("server {server_index} is not running"))?.stop().await
     }
 
     /// Kills a server if it runs, and starts a new process in its stead.
     pub(crate) async fn restart_server(&self, server_index: usize) -> Result<()> {
         self.kill_server(server_index);
-        let server = self.start_server().await?;
-        *self.servers[server_index].write() = server;
+        let server = self.start_server(server_index).await?;
+        *self.server_slots[server_index].write() = server;
         Ok(())
     }
 
     /// Kills every server first, so that no state in memory survives, and then starts new ones.
     pub(crate) async fn restart_all_servers(&self) -> Result<()> {
         ensure!(self.owns_servers(), "servers given by --server-urls cannot be restarted");
-        (0..self.servers.len()).for_each(|index| self.kill_server(index));
-        stream::iter(0..self.servers.len())
-            .map(|index| self.restart_server(index))
-            .buffer_unordered(START_CONCURRENCY)
-            .try_collect()
-            .await
+        (0..self.get_server_count()).for_each(|index| self.kill_server(index));
+        self.restart_servers(0..self.get_server_count()).await
     }
 
     pub(crate) fn set_paused(&self, server_index: usize, is_paused: bool) {
-        if let Some(process) = &self.servers[server_index].read().process {
+        if let Some(process) = &self.server_slots[server_index].read().process {
             process.send_signal(if is_paused { Signal::STOP } else { Signal::CONT });
         }
     }
 
     pub(crate) fn set_link_state(&self, server_index: usize, link: Link, state: LinkState) {
-        let server = self.servers[server_index].read();
+        let server = self.server_slots[server_index].read();
         if let Some((_, proxy)) = server.proxies.iter().find(|(kind, _)| *kind == link) {
             proxy.set_state(state);
         }
@@ -300,7 +316,7 @@ impl Cluster {
 
     /// Returns `read_metric` of every server, by server index.
     pub(crate) async fn read_metric_of_all(&self, name: &str) -> Vec<Option<f64>> {
-        let reads = (0..self.servers.len()).map(|index| self.read_metric(index, name));
+        let reads = (0..self.get_server_count()).map(|index| self.read_metric(index, name));
         futures::future::join_all(reads).await
     }
 
@@ -312,7 +328,7 @@ impl Cluster {
     /// Returns the process ID of the server that has published the most commits.
     pub(crate) async fn find_busiest_committer(&self) -> Option<u32> {
         let commit_counts = self.read_metric_of_all("zograph_commits_total").await;
-        let servers = self.servers.iter().zip(commit_counts);
+        let servers = self.list_servers().iter().zip(commit_counts);
         let committers = servers.filter(|(_, count)| *count > Some(0.0));
         let (server, _) = committers.max_by_key(|(_, count)| count.map(|count| count as u64))?;
         Some(server.read().process.as_ref()?.read_usage()?.process_id)
@@ -325,13 +341,13 @@ impl Cluster {
 
     async fn find_role_holders(&self, metric_name: &str) -> Vec<usize> {
         let branch_counts = self.read_metric_of_all(metric_name).await;
-        (0..self.servers.len()).filter(|index| branch_counts[*index] > Some(0.0)).collect()
+        (0..self.get_server_count()).filter(|index| branch_counts[*index] > Some(0.0)).collect()
     }
 
     /// Returns the usage of every server process, including those that were killed.
     pub(crate) fn read_server_usage(&self) -> Vec<Usage> {
         let read = |server: &RwLock<Server>| server.read().process.as_ref()?.read_usage();
-        let mut usage: Vec<Usage> = self.servers.iter().filter_map(read).collect();
+        let mut usage: Vec<Usage> = self.list_servers().iter().filter_map(read).collect();
         usage.extend(self.retired_usage.lock().iter());
         usage
     }
@@ -345,7 +361,9 @@ impl Cluster {
 
     /// Describes each server that exited without being killed, and each panic in a log.
     pub(crate) fn list_crashes(&self) -> Vec<String> {
-        self.servers.iter().for_each(|server| self.record_unexpected_exit(&mut server.write()));
+        self.list_servers()
+            .iter()
+            .for_each(|server| self.record_unexpected_exit(&mut server.write()));
         let mut crashes = self.unexpected_exits.lock().clone();
         for entry in std::fs::read_dir(&self.log_directory).into_iter().flatten().flatten() {
             if entry.path().extension().is_some_and(|extension| extension == "log") {

@@ -71,7 +71,7 @@ async fn measure_starts(
     };
     let measure_start = async |_| {
         let start = Instant::now();
-        let server = session.cluster().start_server().await?;
+        let server = session.cluster().start_server(0).await?;
         let first_answer = measure(start, read_cold_key(&server.url)).await;
         let mut cold_reads = Vec::new();
         for _ in 0..options.key_count {

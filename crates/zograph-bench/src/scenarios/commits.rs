@@ -43,25 +43,28 @@ pub(crate) struct CommitsOptions {
     /// Concurrent reads of the latest version per second.
     #[arg(long, default_value = "0", value_parser = parse_rate)]
     read_rate: f64,
-    /// Commits per second that other clients add during the middle third, and never resend
+    /// Commits per second that other clients add during the middle third, and by default never resend
     /// after a refusal. With a comma-separated list, each rate has a period between two normal ones.
     #[arg(long = "overload-rate", value_delimiter = ',', value_parser = parse_rate)]
     overload_rates: Vec<f64>,
     /// The number of clients that share `--overload-rate`. Each creates a token.
     #[arg(long = "overload-clients", default_value = "1")]
     overload_client_count: NonZeroUsize,
+    /// The clients of `--overload-rate` resend a refused write after --resend-delay, whatever its Retry-After.
+    #[arg(long, requires_all = ["overload_rates", "resend_delay"])]
+    overload_resends: bool,
     /// Reserve this many cores for the committer, as if it had a machine of its own (Linux only).
-    #[arg(long, conflicts_with = "fault")]
+    #[arg(long, conflicts_with_all = ["fault", "event"])]
     committer_cores: Option<NonZeroUsize>,
-    /// Seconds without a response until a request also goes to another server [default: 30, or 2 with --fault].
+    /// Seconds without a response until a request also goes to another server [default: 30, or 2 with --fault or --event].
     #[arg(long, value_parser = parse_interval)]
     resend_delay: Option<Duration>,
     /// Seconds after which a request is no longer resent, and has infinite latency.
     #[arg(long, default_value = "90", value_parser = parse_interval)]
     retry_timeout: Duration,
-    /// Seconds that each value of the `timeline_*` figures covers.
-    #[arg(long, default_value = "5", value_parser = parse_interval)]
-    timeline_window: Duration,
+    /// Seconds that each value of the `timeline_*` figures covers [default: 5, or 1 with --fault or --event].
+    #[arg(long, value_parser = parse_interval)]
+    timeline_window: Option<Duration>,
     #[command(flatten)]
     failover: FailoverOptions,
     #[command(flatten)]
@@ -75,16 +78,17 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
         options.kind == WriteKind::Indexer || options.agents.needs_name_index();
     let CommitsOptions { rate, duration, kind, read_rate, .. } = options;
     let fault = options.failover.fault;
+    let has_faults = options.failover.is_enabled();
     let overload_rate = options.overload_rates.iter().copied().fold(0.0, f64::max);
     ensure!(
-        fault.is_none() || options.session.cluster.server_urls.is_empty(),
-        "--fault cannot be injected into servers given by --server-urls"
+        !has_faults || options.session.cluster.server_urls.is_empty(),
+        "--fault and --event cannot be injected into servers given by --server-urls"
     );
     ensure!(rate > 0.0, "--rate must be above 0");
     let links = fault.map_or(&[][..], |fault| fault.get_link_failure().0);
     let peak_rate = rate + read_rate + overload_rate + options.agents.query_rate;
     let session = Session::start(&options.session, links, peak_rate).await?;
-    let default_delay = if fault.is_some() { FAULT_RESEND_DELAY } else { PROXY_TIMEOUT };
+    let default_delay = if has_faults { FAULT_RESEND_DELAY } else { PROXY_TIMEOUT };
     let resend_delay = options.resend_delay.unwrap_or(default_delay);
     let policy = RetryPolicy {
         resend_delay,
@@ -113,6 +117,11 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
     };
     let run_overload = async {
         let Some(clients) = &overload_clients else { return Ok(Vec::new()) };
+        let policy = RetryPolicy {
+            retries_refusals: options.overload_resends,
+            ignores_retry_after: true,
+            ..policy
+        };
         Ok(clients
             .run_periods(kind, &options.overload_rates, start..start + duration, policy)
             .await)
@@ -138,16 +147,28 @@ pub(crate) async fn run_commits(mut options: CommitsOptions) -> Result<Report> {
         .filter(|write| write.get_completion_time() >= start)
         .count();
     add_writes(&mut report, "commit", writes);
-    add_timeline(&mut report, &all_writes, options.timeline_window);
+    let default_window = Duration::from_secs(if has_faults { 1 } else { 5 });
+    let timeline_window = options.timeline_window.unwrap_or(default_window);
+    add_timeline(&mut report, "", &all_writes, timeline_window);
+    add_timeline(&mut report, "read_", &all_reads, timeline_window);
+    if has_faults {
+        let get_offset_s = |time: Instant| (time - start + options.warm_up).as_secs_f64();
+        let intervals = faults.iter().map(|fault| &fault.interval);
+        let intervals = intervals
+            .map(|it| format!("{:.1}-{:.1}", get_offset_s(it.start), get_offset_s(it.end)));
+        report.add("timeline_faults_s", intervals.collect::<Vec<_>>().join(","));
+    }
     report.add_stream("read", reads);
     agent_samples.add_figures(&mut report, start..start + duration);
     let mut reads_and_queries = agent_samples.select_queries(None, start..start + duration);
+    let all_queries = agent_samples.select_queries(None, start - options.warm_up..start + duration);
+    add_timeline(&mut report, "query_", &all_queries, timeline_window);
     reads_and_queries.extend_from_slice(reads);
     reads_and_queries.sort_by_key(|sample| sample.scheduled);
     options.failover.report_requests(cluster, &faults, writes, &reads_and_queries, &mut report)?;
     add_overload(&mut report, writes, &periods);
     meter.finish(cluster, "commit", commit_count, &mut report).await;
-    if fault.is_none() {
+    if !has_faults {
         report.add_number("committer_changes", count_epochs(cluster).await - epoch_count);
     }
     if let Some(subscribers) = subscribers {

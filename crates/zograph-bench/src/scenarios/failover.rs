@@ -1,4 +1,4 @@
-//! Repeated faults of the committer and its followers, and their effect on the other servers' clients.
+//! Repeated faults of some servers or events of all, and their effect on the other servers' clients.
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -11,13 +11,14 @@ use futures::future::try_join_all;
 
 use super::parse_seconds;
 use super::takeovers::{TakeoverCounters, add_takeovers};
+use super::timeline::{Attempted, find_last_abnormal_time};
 use crate::api::Attempts;
 use crate::cluster::Cluster;
-use crate::faults::ServerFault;
+use crate::faults::{ClusterEvent, ServerFault};
 use crate::open_loop::Sample;
 use crate::report::Report;
 use crate::session::{ReadResult, WriteResult};
-use crate::statistics::{Outcome, to_ms};
+use crate::statistics::{Distribution, count_scheduled_before, select_scheduled, to_ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum FaultTarget {
@@ -26,6 +27,8 @@ enum FaultTarget {
     Followers,
     /// The committer and all its followers at once.
     Both,
+    /// All servers of the committer's zone; see --zones.
+    Zone,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -36,7 +39,13 @@ pub(super) struct FailoverOptions {
     /// The servers that get each fault.
     #[arg(long, value_enum, default_value = "committer", requires = "fault")]
     fault_target: FaultTarget,
-    /// Seconds that each fault lasts, and seconds between faults.
+    /// An event of the whole cluster to repeat.
+    #[arg(long, value_enum, conflicts_with = "fault")]
+    event: Option<ClusterEvent>,
+    /// The executable of the servers that a fault or an event starts [default: --zograph].
+    #[arg(long, value_name = "FILE")]
+    next_zograph: Option<PathBuf>,
+    /// Seconds that each fault or event lasts, and seconds between two of them.
     #[arg(long, default_value = "5", value_parser = parse_seconds)]
     fault_duration: Duration,
     /// Write one line of CSV for each measured request, to relate latencies to external faults.
@@ -46,7 +55,7 @@ pub(super) struct FailoverOptions {
 
 pub(super) struct InjectedFault {
     server_indexes: Vec<usize>,
-    interval: Range<Instant>,
+    pub(super) interval: Range<Instant>,
 }
 
 /// What the figures of reads and writes have in common.
@@ -58,7 +67,8 @@ struct Request {
 }
 
 impl Request {
-    fn new(sample: &Sample<impl Outcome>, attempts: Attempts) -> Self {
+    fn new(sample: &Sample<impl Attempted>) -> Self {
+        let attempts = sample.result.get_attempts();
         let is_success = sample.result.is_success();
         let latency_ms = if is_success { to_ms(sample.latency) } else { f64::INFINITY };
         Self { interval: sample.scheduled..sample.get_completion_time(), latency_ms, attempts }
@@ -72,6 +82,38 @@ impl Request {
                 && self.interval.start < fault.interval.end
         })
     }
+}
+
+/// Reports those of `samples` whose first server had no fault. Each figure is the worst fault's.
+fn add_fault_figures<T: Attempted + Clone>(
+    report: &mut Report,
+    name: &str,
+    faults: &[InjectedFault],
+    samples: &[Sample<T>],
+) {
+    let (Some(first_fault), Some(last_sample)) = (faults.first(), samples.last()) else { return };
+    let mut healthy = samples.to_vec();
+    healthy.retain(|sample| Request::new(sample).has_healthy_server(faults));
+    let max_ms = Distribution::from_samples(&healthy).get_percentile(100.0);
+    report.add_number(format!("{name}_healthy_max_ms"), max_ms);
+    let refused = healthy.iter().filter(|sample| sample.result.is_refused());
+    report.add(format!("{name}_healthy_refusals"), refused.count());
+
+    let normal = &healthy[..count_scheduled_before(&healthy, first_fault.interval.start)];
+    let normal_median = Distribution::from_samples(normal).get_percentile(50.0);
+    let (mut p99_ms, mut recovery_time) = (0.0, Duration::ZERO);
+    for (index, fault) in faults.iter().enumerate() {
+        let during_fault = select_scheduled(&healthy, fault.interval.clone());
+        p99_ms = f64::max(p99_ms, Distribution::from_samples(during_fault).get_percentile(99.0));
+        let end = fault.interval.end;
+        let next_start = faults.get(index + 1).map(|next| next.interval.start);
+        let later =
+            select_scheduled(&healthy, end..next_start.unwrap_or(last_sample.scheduled).max(end));
+        let recovered = find_last_abnormal_time(later, normal_median).unwrap_or(end);
+        recovery_time = recovery_time.max(recovered - end);
+    }
+    report.add_number(format!("{name}_fault_p99_ms"), p99_ms);
+    report.add_number(format!("{name}_recovery_s"), recovery_time.as_secs_f64());
 }
 
 /// Returns the committer of `main`. Beside those of forks, it is the one that commits fastest.
@@ -90,7 +132,18 @@ pub(super) async fn find_committer(cluster: &Cluster) -> Result<usize> {
 }
 
 impl FailoverOptions {
+    pub(super) fn is_enabled(&self) -> bool {
+        self.fault.is_some() || self.event.is_some()
+    }
+
+    /// Returns the servers that get the next fault. An event has none: all its requests count.
     async fn find_targets(&self, cluster: &Cluster) -> Result<Vec<usize>> {
+        if self.fault.is_none() {
+            return Ok(Vec::new());
+        }
+        if self.fault_target == FaultTarget::Zone {
+            return Ok(cluster.list_zone_members(find_committer(cluster).await?));
+        }
         let mut server_indexes = Vec::new();
         if self.fault_target != FaultTarget::Committer {
             server_indexes = cluster.find_followers().await;
@@ -109,7 +162,13 @@ impl FailoverOptions {
         end: Instant,
         report: &mut Report,
     ) -> Result<Vec<InjectedFault>> {
-        let Some(fault) = self.fault else { return Ok(Vec::new()) };
+        if !self.is_enabled() {
+            return Ok(Vec::new());
+        }
+        if let Some(path) = &self.next_zograph {
+            ensure!(path.is_file(), "--next-zograph {} does not exist", path.display());
+            cluster.set_executable(path);
+        }
         let count_failed_swaps =
             async || cluster.store.read_counts().await?.get("failed_swaps").copied();
         let (mut failed_swap_counts, mut cycles, mut faults) = (Vec::new(), Vec::new(), Vec::new());
@@ -124,15 +183,19 @@ impl FailoverOptions {
         while Instant::now() + self.fault_duration < end {
             let server_indexes = self.find_targets(cluster).await?;
             let mut counters_before = TakeoverCounters::read(cluster).await;
-            if matches!(fault, ServerFault::Exit | ServerFault::Kill) {
+            if matches!(self.fault, Some(ServerFault::Exit | ServerFault::Kill)) {
                 server_indexes.iter().for_each(|index| counters_before.reset_server(*index));
             }
             let count_before = count_failed_swaps().await;
             // Reading the counters of all servers has just occupied the machine.
             tokio::time::sleep(self.fault_duration / 10).await;
             let start = Instant::now();
-            let inject = |index: &usize| fault.inject(cluster, *index, self.fault_duration);
-            try_join_all(server_indexes.iter().map(inject)).await?;
+            if let Some(fault) = self.fault {
+                let inject = |index: &usize| fault.inject(cluster, *index, self.fault_duration);
+                try_join_all(server_indexes.iter().map(inject)).await?;
+            } else if let Some(event) = self.event {
+                event.inject(cluster, self.fault_duration).await?;
+            }
             faults.push(InjectedFault { server_indexes, interval: start..Instant::now() });
             let remainder = end.saturating_duration_since(Instant::now());
             tokio::time::sleep(remainder.min(self.fault_duration * 9 / 10)).await;
@@ -142,7 +205,10 @@ impl FailoverOptions {
         }
         ensure!(!cycles.is_empty(), "--duration must exceed twice --fault-duration");
         report.add("faults", cycles.len());
-        add_takeovers(report, &cycles);
+        // The counters of the servers that an event replaces are lost.
+        if matches!(self.event, None | Some(ClusterEvent::Brownout)) {
+            add_takeovers(report, &cycles);
+        }
         report.add("max_failed_swaps_per_fault_cycle", failed_swap_counts.into_iter().max());
         report.add_headlines(&[
             "faults",
@@ -150,6 +216,8 @@ impl FailoverOptions {
             "max_failed_swaps_per_takeover",
             "commit_healthy_max_ms",
             "read_healthy_max_ms",
+            "commit_fault_p99_ms",
+            "commit_recovery_s",
             "commit_longest_stall_ms",
         ]);
         Ok(faults)
@@ -164,17 +232,12 @@ impl FailoverOptions {
         reads: &[Sample<ReadResult>],
         report: &mut Report,
     ) -> Result<()> {
-        let writes = Vec::from_iter(writes.iter().map(|it| Request::new(it, it.result.attempts)));
-        let reads = Vec::from_iter(reads.iter().map(|it| Request::new(it, it.result.attempts)));
-        let streams = [("commit", writes), ("read", reads)];
-        for (name, requests) in streams.iter().filter(|it| !faults.is_empty() && !it.1.is_empty()) {
-            let healthy = requests.iter().filter(|request| request.has_healthy_server(faults));
-            let max_ms = healthy.clone().map(|request| request.latency_ms).fold(0.0, f64::max);
-            let refusal_count = healthy.filter(|it| it.attempts.refusal_count > 0).count();
-            report.add_number(format!("{name}_healthy_max_ms"), max_ms);
-            report.add(format!("{name}_healthy_refusals"), refusal_count);
-        }
+        add_fault_figures(report, "commit", faults, writes);
+        add_fault_figures(report, "read", faults, reads);
         let Some(path) = &self.request_log else { return Ok(()) };
+        let writes = Vec::from_iter(writes.iter().map(Request::new));
+        let reads = Vec::from_iter(reads.iter().map(Request::new));
+        let streams = [("commit", writes), ("read", reads)];
         let write_log = || -> Result<()> {
             let mut file = BufWriter::new(File::create(path)?);
             let (now, unix_time) = (Instant::now(), UNIX_EPOCH.elapsed()?);

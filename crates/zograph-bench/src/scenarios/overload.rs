@@ -18,7 +18,7 @@ use crate::statistics::{
 };
 use crate::workload::WriteKind;
 
-/// The clients that add the load. Each has a token of its own, and never resends a refused write.
+/// The clients that add the load. Each has a token of its own.
 pub(super) struct OverloadClients {
     session: Arc<Session>,
     apis: Arc<[Api]>,
@@ -52,7 +52,6 @@ impl OverloadClients {
         policy: RetryPolicy,
     ) -> Vec<Period> {
         let duration = (run.end - run.start) / (2 * rates.len() as u32 + 1);
-        let policy = RetryPolicy { retries_refusals: false, ..policy };
         let run_period = async |(index, &rate): (u32, &f64)| {
             let start = run.start + duration * (2 * index + 1);
             let schedule = self.session.create_schedule(rate, duration);

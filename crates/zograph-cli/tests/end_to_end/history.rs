@@ -48,6 +48,24 @@ async fn acknowledged_commits_survive_the_loss_of_every_server() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answers_are_right_during_zone_faults_and_cluster_events() {
+    for disturbance in [
+        "--fault kill --fault-target zone --zones 2",
+        "--event rolling-restart",
+        "--event resize",
+        "--event restart-all",
+        "--event brownout",
+    ] {
+        let report = run_benchmark(&format!(
+            "commits {disturbance} --fault-duration 0.5 --duration 3 --warm-up 1 --rate 50 \
+             --read-rate 50 --scale 0.00002 --seed 7"
+        ))
+        .await;
+        assert_occurred(&report, &["faults", "commits_per_s", "verified_reads", "verified_rows"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn agents_get_right_answers_on_copies_of_a_saved_graph() {
     let directory = tempfile::tempdir().unwrap();
     let dataset_directory = directory.path().join("graph").display().to_string();

@@ -16,8 +16,7 @@ Renewing the object every 10 s would do the same for 40 puts and deletes a secon
 for over 45 s. Each branch now has its own. That allowed 10 s more for each new branch, so after one mismatch a first use is checked at once.
 Checking every first use added gets when hundreds of servers load a branch, and three fault tests failed.
 
-**What remains.** For up to 10 s after a sender's redirection, and for its first write after an idle time, commits go to the original. If the committer
-is redirected, its senders acknowledge commits that only the copy has for that long, and then stop; that has an expected-failure test.
+**What remains** is in [a later entry](bug-redirected-committer.md).
 
 **Cost.** One get for each new peer connection. Servers of `88436a9` must be stopped before new ones start.
 

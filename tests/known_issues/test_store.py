@@ -45,21 +45,39 @@ async def copy_objects(source, destination):
             require_status(await destination.send_raw("PUT", f"/zograph/{key}", content))
 
 
-@pytest.mark.known_issue
 async def test_commit_is_not_lost_if_committer_is_redirected_to_copy(cluster):
+    await check_redirected_committer(cluster, redirects_intents=True)
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_commit_is_not_lost_if_committer_is_redirected_before_swap(cluster):
+    await check_redirected_committer(cluster, redirects_intents=False)
+
+
+async def check_redirected_committer(cluster, redirects_intents):
     """Only the committer's endpoint changes. The client's server still uses the original."""
     copy = await cluster.start_emulator()
-    original = endpoint = await cluster.start_emulator()
-    store_port = await cluster.start_store_proxy(lambda *_: endpoint)
-    committer = await cluster.start_server(store_port=store_port)
+    original = endpoint = next_endpoint = await cluster.start_emulator()
+
+    async def forward_request(request):
+        nonlocal endpoint
+        is_swap = request.method == "PUT" and request.path.endswith("heads/main")
+        if is_swap:
+            # The other server has the time to look for the intent, as with a real store.
+            await asyncio.sleep(0.05)
+        if is_swap or redirects_intents:
+            endpoint = next_endpoint
+        return await endpoint.forward_request(request)
+
+    committer = await cluster.start_server(store_port=await cluster.start_proxy(forward_request))
     server = await cluster.start_server()
     await committer.commit_mutations(create_table("Item"))
     for sender in [committer, server] * 3:
         await sender.commit_mutations(create_upsert("Item", 0))
-    await asyncio.sleep(0.4)
+        await asyncio.sleep(0.3)
     await copy_objects(original, copy)
     if not cluster.is_control:
-        endpoint = copy
+        next_endpoint = copy
     acknowledged_count = sum([(await send_small_commit([server])).status == 200 for _ in range(3)])
     reader = await cluster.start_server("--store-only")
     body = await reader.require_success(

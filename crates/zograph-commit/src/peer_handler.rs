@@ -126,6 +126,7 @@ async fn answer_as_committer(
                     generation: committer.get_generation(),
                     credit,
                     times,
+                    resumption_sequence: committer.resumptions.get_applied_sequence(),
                 },
                 None => PeerResponse::NotCommitter,
             }
@@ -141,6 +142,11 @@ async fn answer_as_committer(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
+        PeerRequest::AwaitResumption => tokio::select! {
+            biased;
+            started = committer.resumptions.wait_for_swap_start() => PeerResponse::Resumption(started),
+            () = committer.wait_for_end() => PeerResponse::NotCommitter,
+        },
         PeerRequest::ReadHead { known_sequence, reads_store } => {
             let stored = match reads_store {
                 true => Box::pin(branch.read_head()).await?,

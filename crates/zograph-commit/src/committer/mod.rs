@@ -49,6 +49,7 @@ use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{AttemptId, Reply, ShortReply};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::HeadTracker;
+use crate::identity::ResumptionTracker;
 use crate::log::View;
 use crate::observable::Observable;
 use crate::operations::{Attempt, Request};
@@ -98,6 +99,7 @@ pub(crate) struct Committer {
     unlogged_replies: Mutex<Vec<(u64, ShortReply)>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
+    pub(crate) resumptions: ResumptionTracker,
     unmerged_run_count: AtomicUsize,
     /// Whether the last merge to end has failed.
     has_merge_failed: AtomicBool,
@@ -148,6 +150,7 @@ impl Committer {
             unlogged_replies: Mutex::default(),
             recent_batches: Mutex::new(RecentBatches::new(context.tables.memory())),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
+            resumptions: ResumptionTracker::new(),
             unmerged_run_count: AtomicUsize::new(0),
             has_merge_failed: AtomicBool::new(false),
             publisher_wakeup: Notify::new(),

@@ -18,16 +18,13 @@ use super::sequencer::Group;
 use super::swaps::SwapSender;
 use crate::Counter;
 use crate::format::{Head, Role, StoredHead};
+use crate::identity::MIN_COPY_TIME;
 use crate::log::Published;
 
 /// While requests are pending the head advances this often, so that their senders can tell a slow
 /// request from a failed committer.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A restore of the store takes longer. One between an intent's put and its swap deletes the intent,
-/// and can put back the head that the swap replaces, with the same ETag.
-const MIN_RESTORE_TIME: Duration = Duration::from_millis(250);
 
 /// Every request of the epoch has timed out by then.
 const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
@@ -201,6 +198,7 @@ impl Publisher {
         self.next.sequence = self.current.head.sequence + 1;
         // An earlier swap of the round may win, and no further round would then be due.
         if self.swaps.get_round_start().is_none() {
+            self.committer.resumptions.record_swap_start(&self.current.head, &self.next);
             self.next.append_replies(std::mem::take(&mut self.committer.unlogged_replies.lock()));
         }
         if let Role::Held { generation, .. } = &mut self.next.role {
@@ -234,7 +232,10 @@ impl Publisher {
             return Some(EndReason::Replaced);
         }
         let previous = std::mem::replace(&mut self.current, stored.clone());
-        self.pipeline.repair_confirmed_intents(&stored.head, MIN_RESTORE_TIME);
+        // A restore between an intent's put and its swap deletes the intent, and can put back the
+        // head that the swap replaces, with the same ETag.
+        self.pipeline.repair_confirmed_intents(&stored.head, MIN_COPY_TIME);
+        self.committer.resumptions.record_head(&previous.head, &stored.head);
         self.swaps.end_round();
         self.waiting_since = None;
         self.publish_records(&previous.head);

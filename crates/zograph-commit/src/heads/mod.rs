@@ -263,7 +263,7 @@ impl HeadTracker {
 
     async fn fetch_and_observe_head(&self, is_hedged: bool) -> Result<()> {
         self.check_head_integrity()?;
-        let min_sequence = self.guard.get_sequence();
+        let min_sequence = self.guard.get_min_sequence();
         let object = match self.get_head_object(is_hedged).await? {
             Some(object) if !self.needs_upgrade(&object.bytes) => Some(object),
             object if min_sequence > 0 => {

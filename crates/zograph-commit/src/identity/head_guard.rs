@@ -37,6 +37,8 @@ pub(crate) struct HeadGuard {
     /// Has the sequence 0 before the first head.
     newest: Mutex<Fingerprint>,
     min_trusted_sequence: AtomicU64,
+    /// The highest sequence that a committer has reported as applied.
+    reported_sequence: AtomicU64,
     unconfirmed_commit: Mutex<Option<(u64, u64)>>,
     next_store_check_at: Mutex<Option<Instant>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
@@ -44,9 +46,19 @@ pub(crate) struct HeadGuard {
 }
 
 impl HeadGuard {
-    /// The sequence of the newest head seen, or 0. A read that starts now cannot return a lower one.
+    /// The sequence of the newest head seen, or 0.
     pub(crate) fn get_sequence(&self) -> u64 {
         self.newest.lock().sequence
+    }
+
+    /// A read of the store that starts now cannot return a lower sequence.
+    pub(crate) fn get_min_sequence(&self) -> u64 {
+        self.get_sequence().max(self.reported_sequence.load(Ordering::Relaxed))
+    }
+
+    /// Records that a committer has written the head with `sequence`. Returns whether that is new.
+    pub(crate) fn record_reported_sequence(&self, sequence: u64) -> bool {
+        self.reported_sequence.fetch_max(sequence, Ordering::Relaxed) < sequence
     }
 
     /// Whether the newest head is known to continue `stored`.
@@ -77,7 +89,7 @@ impl HeadGuard {
     }
 
     /// Records `stored`, or returns why it is damage. `min_sequence` is the result of
-    /// [`get_sequence`](Self::get_sequence) before the read of `stored` started.
+    /// [`get_min_sequence`](Self::get_min_sequence) before the read of `stored` started.
     pub(crate) fn record_head(
         &self,
         stored: &StoredHead,

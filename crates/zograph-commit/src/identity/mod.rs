@@ -7,6 +7,7 @@
 mod head_guard;
 mod markers;
 pub mod publication;
+mod resumption;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -22,6 +23,7 @@ pub use markers::{
     register_branch, reserve_database_id,
 };
 use publication::CopyStatus;
+pub(crate) use resumption::{MIN_COPY_TIME, Resumption, ResumptionTracker};
 
 use crate::format::DatabaseId;
 use crate::{BranchName, Error, ErrorCode};

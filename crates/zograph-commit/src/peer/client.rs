@@ -1,6 +1,5 @@
 //! Calls the other processes of one branch, and tracks whether its committer answers.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -10,6 +9,7 @@ use zograph_store::{boxed_future, decode_object, encode_object};
 
 use super::monitor::CommitterMonitor;
 use super::standby_client::Subscription;
+use super::store_check::StoreCheck;
 use super::{Envelope, Event, PeerRequest, PeerResponse, Roster};
 use crate::context::BranchScope;
 use crate::format::{Head, Role, StoredHead};
@@ -30,7 +30,8 @@ pub(crate) struct PeerClient {
     roster: Mutex<Option<(Arc<Roster>, Instant)>>,
     pub(super) subscription: Mutex<Option<Subscription>>,
     head_reads: Coalescer,
-    this: Weak<Self>,
+    pub(super) store_check: StoreCheck,
+    pub(super) this: Weak<Self>,
 }
 
 impl PeerClient {
@@ -38,8 +39,8 @@ impl PeerClient {
         let (scope, (roster, subscription, head_reads)) = (heads.scope.clone(), Default::default());
         let committer = CommitterMonitor::new(scope.clone());
         Arc::new_cyclic(|this| {
-            let this = this.clone();
-            Self { scope, heads, committer, roster, subscription, head_reads, this }
+            let (this, store_check) = (this.clone(), StoreCheck::default());
+            Self { scope, heads, committer, roster, subscription, head_reads, store_check, this }
         })
     }
 
@@ -151,28 +152,6 @@ impl PeerClient {
             .refresh(self.scope.runtime(), self.heads.get_read_spacing(), create_read)
             .await?;
         self.heads.get_known_head()
-    }
-
-    /// Reads the head from the committer and then from the store, in the background, if that is due.
-    /// The second is older if the store's endpoint now leads to a copy, which a process whose requests
-    /// all go to peers would never notice.
-    fn start_due_store_check(&self, head: &Head) {
-        let has_mismatch = self.scope.context.identity.has_store_mismatch.load(Ordering::Relaxed);
-        if self.has_remote_committer(head)
-            && self.heads.guard.begin_store_check(has_mismatch)
-            && let Some(client) = self.this.upgrade()
-        {
-            let head = head.clone();
-            let check = async move {
-                let _ = timeout(PING_TIMEOUT, client.request_head(&head, false)).await;
-                // Not coalesced, because it must start after that answer.
-                let _ = client.heads.clone().fetch_head(false).await;
-                if client.heads.check_head_integrity().is_err() {
-                    client.scope.context.identity.has_store_mismatch.store(true, Ordering::Relaxed);
-                }
-            };
-            self.scope.runtime().spawn(check).detach();
-        }
     }
 
     async fn fetch_head_from_committer(self: Arc<Self>, known: Arc<StoredHead>) -> Result<()> {

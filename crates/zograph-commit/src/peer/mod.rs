@@ -5,6 +5,7 @@ mod detector;
 mod monitor;
 mod roster;
 mod standby_client;
+mod store_check;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::fork_points::{ForkPoint, RowKey};
 use crate::format::{EncodedBatch, Epoch, Reply};
+use crate::identity::Resumption;
 use crate::operations::Attempt;
 use crate::{DatabaseId, Result, TransportError};
 
@@ -75,6 +77,8 @@ pub(crate) enum PeerRequest {
     /// Asks the committer for the head that ends its epoch, or a follower for the one that starts the next.
     AwaitRoleChange,
     PingStandby,
+    /// Asks the committer for its last resumption, at the start of its next swap with records.
+    AwaitResumption,
     /// Asks a follower to run a read that starts after this request arrives.
     Read {
         affinity: u64,
@@ -99,7 +103,10 @@ pub(crate) enum PeerResponse {
         /// For the class of the request.
         credit: Credit,
         times: zograph_store::CommitterTimes,
+        /// The sequence of the last applied [`Resumption`].
+        resumption_sequence: u64,
     },
+    Resumption(Resumption),
     Credit(Credit),
     Acknowledged,
     /// `None` if the head still has the known sequence.

@@ -36,7 +36,7 @@ const OVERLOAD_SUSPENSION: Duration = scale_timeout(50);
 /// A process that no follower has answered for this long in one epoch is cut off, since a takeover and a new
 /// appointment take less. Such processes spread their loads of the branch over the window.
 const ISOLATION_TIMEOUT: Duration = scale_timeout(1250);
-const ISOLATION_WINDOW: Duration = scale_timeout(500);
+const ISOLATION_WINDOW: Duration = scale_timeout(350);
 /// While the store is slow, loads of the branch would keep it so, and a reader waits this long.
 const CONGESTION_TIMEOUT: Duration = scale_timeout(5000);
 

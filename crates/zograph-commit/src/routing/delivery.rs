@@ -129,7 +129,7 @@ impl Delivery<'_> {
 
     async fn send_to_peer(&self) -> Reply {
         let (router, head) = (self.router, &self.stored.head);
-        let _permit = tokio::select! {
+        let permit = tokio::select! {
             biased;
             permit = self.acquire_permit() => match permit {
                 Ok(permit) => permit,
@@ -141,18 +141,30 @@ impl Delivery<'_> {
                 return pending().await;
             }
         };
+        router.peers.start_early_check(head);
         let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
         loop {
             let request = PeerRequest::Submit(self.attempt.clone());
             match timeout(resend_delay, router.peers.call_committer(head, request)).await {
-                Ok(Some(Ok(PeerResponse::Reply { reply, credit, times, .. }))) => {
+                Ok(Some(Ok(PeerResponse::Reply {
+                    reply,
+                    credit,
+                    times,
+                    resumption_sequence,
+                    ..
+                }))) => {
                     record_committer_times(times);
                     router.flow.apply_credit(
                         head.epoch,
                         self.attempt.request.get_cost().class,
                         credit,
                     );
-                    return reply;
+                    drop(permit);
+                    let check = router.peers.check_resumption(head.epoch, resumption_sequence);
+                    // After damage, the router reports any error as an unknown outcome.
+                    return check
+                        .await
+                        .map_or_else(|damage| Reply::Decided(Err(damage)), |()| reply);
                 }
                 Ok(None) => return pending().await,
                 Ok(Some(_)) => {

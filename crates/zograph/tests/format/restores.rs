@@ -327,6 +327,23 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_commit_that_is_not_in_the_store_of_its_sender_is_not_acknowledged() {
+    let (store, ..) = create_copied_database().await;
+    let sender_store = SharedStore::create(2, &Objects::new()).await;
+    let [committer, sender] = connect_processes(&store, &sender_store);
+    for name in ["first", "second"] {
+        insert_row(&committer, "main", name).await.unwrap();
+    }
+    sleep(Duration::from_secs(1)).await;
+    sender_store.replace_objects(&store.copy_objects()).await;
+    let outcome = insert_row(&sender, "main", "sent").await;
+    assert!(scan_names(&committer, "main", Json::Null).await.unwrap().contains("sent"));
+    let error = outcome.unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
+    assert_damaged(insert_row(&sender, "main", "late").await, &format_head_key("main"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_acknowledged_commit_whose_intent_is_lost_is_damage() {
     let (store, ..) = create_copied_database().await;
     let [committer, _] = connect_processes(&store, &store);

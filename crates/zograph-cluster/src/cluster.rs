@@ -12,6 +12,7 @@ use zograph_store::{Refusal, Store};
 use crate::member_list::MemberList;
 use crate::membership::{ForwardChanges, Membership};
 use crate::message::{MAGIC, decode_message, encode_message};
+use crate::placement::rank_replicas;
 use crate::{CacheGroup, Member, Peer, Service, Transport, TransportError, WorkContext};
 
 /// Takes the body of a request and the local generation. Returns `None` if the body is malformed.
@@ -49,6 +50,37 @@ pub(crate) struct View {
     /// One for each entry of `list`.
     pub peers: BTreeMap<String, Arc<Peer>>,
     group: Arc<CacheGroup>,
+}
+
+type Replicas = Arc<[Arc<Peer>]>;
+
+/// The replicas of one key, cached for as long as the member list is unchanged.
+pub struct ReplicaRanking {
+    key: u64,
+    cached: RwLock<(Weak<View>, Replicas)>,
+}
+
+impl ReplicaRanking {
+    /// `key` must be a hash.
+    pub fn new(key: u64) -> Self {
+        Self { key, cached: RwLock::default() }
+    }
+
+    /// Returns up to [`MAX_REPLICA_COUNT`](crate::MAX_REPLICA_COUNT) members with this process's
+    /// protocol, in rank order. They alternate between zones, or between hosts if they have no zones.
+    /// This process and unresponsive members are included.
+    pub fn rank_replicas(&self, cluster: &Cluster) -> Arc<[Arc<Peer>]> {
+        cluster.record_activity();
+        let view = cluster.get_view();
+        if let (ranked_view, replicas) = &*self.cached.read()
+            && ranked_view.as_ptr() == Arc::as_ptr(&view)
+        {
+            return replicas.clone();
+        }
+        let replicas = rank_replicas(view.peers.values(), self.key);
+        *self.cached.write() = (Arc::downgrade(&view), replicas.clone());
+        replicas
+    }
 }
 
 impl Cluster {

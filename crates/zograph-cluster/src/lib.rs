@@ -17,11 +17,11 @@ mod peer;
 mod placement;
 mod transport;
 
-pub use cluster::{Cluster, WeakCluster};
+pub use cluster::{Cluster, ReplicaRanking, WeakCluster};
 pub use local_network::{LocalNetwork, NetworkFault};
 pub use member_list::{MEMBER_LIST_KEY, Member};
 pub use message::{PEER_PROTOCOL, Service};
 pub use peer::Peer;
-pub use placement::{CacheGroup, MAX_GROUP_SIZE};
+pub use placement::{CacheGroup, MAX_GROUP_SIZE, MAX_REPLICA_COUNT};
 pub use transport::{Lane, Transport, TransportError};
 pub use zograph_store::{Priority, WorkContext};

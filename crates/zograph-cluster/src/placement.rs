@@ -1,13 +1,17 @@
-//! Cache groups, and the rank of their members for a key.
+//! The ranks of members for a key: within a cache group, and as replicas over all zones.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::Peer;
+use crate::{Member, PEER_PROTOCOL, Peer};
 
 /// Bounds the peers to which one process connects. A larger zone is divided into equal groups.
 pub const MAX_GROUP_SIZE: usize = 512;
+
+/// Bounds the copies of one key's state.
+pub const MAX_REPLICA_COUNT: usize = 32;
 
 /// The members that share their caches: those of one zone and one peer protocol.
 #[derive(Default)]
@@ -81,6 +85,36 @@ impl CacheGroup {
     }
 }
 
+/// Returns the first [`MAX_REPLICA_COUNT`] of the `peers` with this process's protocol, in the order
+/// in which they are replicas of `key`, which must be a hash.
+///
+/// Each member is first for an equal share of the keys. The first members of all failure domains
+/// precede the second ones, and so on.
+pub(crate) fn rank_replicas<'a>(
+    peers: impl Iterator<Item = &'a Arc<Peer>>,
+    key: u64,
+) -> Arc<[Arc<Peer>]> {
+    let compatible = peers.filter(|peer| peer.member().protocol == PEER_PROTOCOL);
+    let mut ranks = Vec::from_iter(
+        compatible.map(|peer| (0, xxh3_64_with_seed(peer.member().address.as_bytes(), key), peer)),
+    );
+    ranks.sort_by_key(|(_, hash, _)| *hash);
+    let mut counts_by_domain = BTreeMap::<&str, usize>::new();
+    for (rank_in_domain, _, peer) in &mut ranks {
+        let count = counts_by_domain.entry(get_failure_domain(peer.member())).or_default();
+        *rank_in_domain = *count;
+        *count += 1;
+    }
+    ranks.sort_by_key(|(rank_in_domain, ..)| *rank_in_domain);
+    ranks.into_iter().take(MAX_REPLICA_COUNT).map(|(.., peer)| peer.clone()).collect()
+}
+
+/// Returns the zone of `member`, or its host if it has none.
+fn get_failure_domain(member: &Member) -> &str {
+    let host = member.address.rsplit_once(':').map_or(&*member.address, |(host, _)| host);
+    member.zone.as_deref().unwrap_or(host)
+}
+
 fn hash_to_unit_interval(value: u64) -> f64 {
     let product = value.wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let hash = (product ^ product >> 29).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -89,10 +123,9 @@ fn hash_to_unit_interval(value: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeMap, BTreeSet};
+    use std::collections::BTreeSet;
 
     use super::*;
-    use crate::Member;
 
     /// Member `index` has the address `index` and the weight `weights[index]`.
     fn create_group(weights: &[u64], local_index: usize) -> CacheGroup {
@@ -129,6 +162,36 @@ mod tests {
             assert_eq!(ranks.len(), 8);
             ranks.retain(|&index| index != 7);
             assert_eq!(ranks, rank_indexes(&old_group, key));
+        }
+    }
+
+    #[test]
+    fn replicas_are_spread_evenly_over_members_and_alternate_between_failure_domains() {
+        for has_zones in [false, true] {
+            // The domains have 2, 4 and 14 members, and the last member has another protocol.
+            let create_peer = |index: usize| {
+                let domain = [2, 6].partition_point(|&bound| bound <= index);
+                let member = Member {
+                    address: format!("host{}:{index}", if has_zones { index } else { domain }),
+                    process_id: index as u64,
+                    zone: has_zones.then(|| domain.to_string()),
+                    release: String::new(),
+                    protocol: PEER_PROTOCOL + u16::from(index == 20),
+                    cache_bytes: 1,
+                };
+                Arc::new(Peer::new(member, false))
+            };
+            let (peers, mut key_counts) = (Vec::from_iter((0..21).map(create_peer)), [0u64; 20]);
+            for key in 0..10_000u64 {
+                let replicas = rank_replicas(peers.iter(), xxh3_64(&key.to_le_bytes()));
+                assert_eq!(replicas.len(), 20);
+                key_counts[replicas[0].member().process_id as usize] += 1;
+                for round in replicas[..6].chunks(3) {
+                    let domains = round.iter().map(|peer| get_failure_domain(peer.member()));
+                    assert_eq!(BTreeSet::from_iter(domains).len(), 3);
+                }
+            }
+            assert!(key_counts.iter().all(|count| count.abs_diff(500) < 100), "{key_counts:?}");
         }
     }
 

@@ -16,15 +16,14 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
-use xxhash_rust::xxh3::xxh3_64;
-use zograph_cluster::{CacheGroup, Peer, Service};
+use zograph_cluster::Service;
 use zograph_table::{MemoryClass, run_with_row_class};
 
 use crate::context::Context;
 use crate::format::{CheckpointRef, Epoch, WRITE_ID_TREE};
 use crate::log::read_checkpoint;
 use crate::state::{CheckpointReads, Meter};
-use crate::{BranchName, PrefetchMode, Result, Snapshot, Transaction};
+use crate::{PrefetchMode, Result, Snapshot, Transaction};
 
 /// After this time a replica returns the results that it has. It allows for several dependent gets.
 pub(crate) const PREFETCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -65,14 +64,6 @@ struct EpochCheckpoint {
 /// The checkpoints of a replica, most recently used first.
 #[derive(Default)]
 pub(crate) struct ReplicaCheckpoints(Mutex<VecDeque<(Epoch, Arc<EpochCheckpoint>)>>);
-
-/// Returns the members of `group` in the order in which they serve `branch`.
-pub(crate) fn rank_replicas<'a>(
-    group: &'a CacheGroup,
-    branch: &BranchName,
-) -> impl Iterator<Item = &'a Arc<Peer>> + use<'a> {
-    group.rank_members(xxh3_64(branch.as_str().as_bytes()))
-}
 
 /// Makes the process of `context` answer [`PrefetchWrite`].
 pub(crate) fn register_handler(context: &Arc<Context>, checkpoints: &Arc<ReplicaCheckpoints>) {

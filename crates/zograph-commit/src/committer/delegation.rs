@@ -8,18 +8,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
-use zograph_cluster::{CacheGroup, Peer, Priority, WorkContext};
+use zograph_cluster::{Peer, Priority, WorkContext};
 use zograph_table::MemoryClass;
 
 use super::Committer;
 use super::evaluation::QueuedRequest;
 use crate::flow::SizeClass;
-use crate::replica::{PREFETCH_TIMEOUT, PrefetchRequest, PrefetchWrite, rank_replicas};
+use crate::replica::{PREFETCH_TIMEOUT, PrefetchRequest, PrefetchWrite};
 use crate::{Counter, Snapshot};
 
-/// Writes are spread over this many responsive replicas, chosen among `MAX_RANK_COUNT` members.
+/// Writes are spread over this many responsive replicas.
 const REPLICA_COUNT: usize = 8;
-const MAX_RANK_COUNT: usize = 4 * REPLICA_COUNT;
 
 /// Further writes wait in the committer's queue, which is bounded and refuses overdue ones.
 const MAX_CALL_COUNT: usize = 1024;
@@ -60,8 +59,8 @@ struct Replica {
 
 #[derive(Default)]
 struct Ranking {
-    group: Arc<CacheGroup>,
-    /// The first members of `group` for the branch, without this process.
+    peers: Arc<[Arc<Peer>]>,
+    /// One for each of `peers` except this process.
     replicas: Vec<Arc<Replica>>,
     selection_count: usize,
 }
@@ -174,12 +173,11 @@ impl Committer {
         context.evaluator.get_prefetch_mode(&write.payload)?;
         let checkpoint = snapshot.get_control().checkpoint?;
         let replica = {
-            let (group, mut ranking) = (context.cluster.get_cache_group(), ranking.lock());
-            if !Arc::ptr_eq(&ranking.group, &group) {
-                let peers = rank_replicas(&group, self.scope.name()).take(MAX_RANK_COUNT);
-                ranking.replicas =
-                    peers.filter(|peer| !peer.is_local()).cloned().map(Replica::new).collect();
-                ranking.group = group;
+            let (peers, mut ranking) = (self.scope.rank_replicas(), ranking.lock());
+            if !Arc::ptr_eq(&ranking.peers, &peers) {
+                let remote_peers = peers.iter().filter(|peer| !peer.is_local());
+                ranking.replicas = remote_peers.cloned().map(Replica::new).collect();
+                ranking.peers = peers;
             }
             ranking.select_replica()?
         };

@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zograph_cluster::Cluster;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zograph_cluster::{Cluster, Peer, ReplicaRanking};
 use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
@@ -75,16 +75,24 @@ pub(crate) struct Context {
     pub(crate) last_shed_write: Mutex<Option<Instant>>,
 }
 
-/// One branch name within a node. It has no state of its own. Cheap to clone.
+/// One branch name within a node. Cheap to clone.
 #[derive(Clone)]
 pub(crate) struct BranchScope {
     pub(crate) context: Arc<Context>,
     name: Arc<BranchName>,
+    ranking: Arc<ReplicaRanking>,
 }
 
 impl BranchScope {
     pub(crate) fn new(context: Arc<Context>, name: BranchName) -> Self {
-        Self { context, name: Arc::new(name) }
+        let ranking = Arc::new(ReplicaRanking::new(xxh3_64(name.as_str().as_bytes())));
+        Self { context, name: Arc::new(name), ranking }
+    }
+
+    /// Returns the members in the order in which they serve the branch, spread over zones. The
+    /// committer, this process and unresponsive members are included.
+    pub(crate) fn rank_replicas(&self) -> Arc<[Arc<Peer>]> {
+        self.ranking.rank_replicas(&self.context.cluster)
     }
 
     pub(crate) fn name(&self) -> &BranchName {

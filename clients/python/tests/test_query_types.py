@@ -148,3 +148,23 @@ def test_mixed_values_are_never_converted(values):
 def test_nested_non_finite_floats_are_parsed():
     result = zograph.models.QueryResult(1, ["v"], [[{"a": 1.5}], [{"a": "Infinity"}], [{}]])
     assert result.to_arrow()["v"].to_pylist() == [{"a": 1.5}, {"a": math.inf}, {"a": None}]
+
+
+@pytest.mark.parametrize("typed_results", [False, True])
+def test_rows_of_a_query_are_the_expected_rows_of_a_transaction(client, typed_results):
+    row = {"id": 1, "digest": b"hi", "score": math.nan, "day": DAY, "time": TIME, "days": [DAY]}
+    client.execute("CREATE (n:Note {id: 1}) SET n += $row", {"row": row})
+    client.execute("CREATE (:Note {id: 2, score: 2.0, time: datetime('2026-03-01T12:00:00.5Z')})")
+    text = """MATCH (n:Note) RETURN n, n.digest, n.score, n.day, n.time, n.days, duration('P1DT2H'),
+        datetime('2026-03-01T12:00+02:00')"""
+    rows = client.query(text, typed_results=typed_results).rows
+    statements = [
+        zograph.Statement(text, expected_rows=rows),
+        zograph.Statement("MATCH (n:Note) SET n.digest = $value", {"value": b"new"}),
+        "MATCH (n:Note {id: 1}) RETURN n.digest",
+    ]
+    response = client.run_transaction(statements, typed_results=True)
+    assert (response.version, response.counts.updated) == (client.get_version(), 2)
+    assert response.results[2].to_dicts() == [{"n.digest": b"new"}]
+    with pytest.raises(zograph.ConflictError, match=r"statements\[0\]"):
+        client.run_transaction(statements)

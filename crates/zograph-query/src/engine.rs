@@ -86,7 +86,8 @@ pub struct Environment {
 }
 
 impl Environment {
-    fn start_now(graph: &Graph<'_>, limits: Limits, seed: u64) -> Self {
+    /// Creates the environment of a run on `graph` that starts now.
+    pub fn start_now(graph: &Graph<'_>, limits: Limits, seed: u64) -> Self {
         let runtime = graph.transaction().snapshot().tables().store().runtime();
         Self { limits, seed, start_time_ms: runtime.read_wall_clock_ms() }
     }
@@ -128,6 +129,19 @@ impl Statement {
         let mut kinds = query.list_clauses().map(|clause| &clause.kind);
         kinds
             .any(|kind| matches!(kind, ClauseKind::Write(WriteClause::Delete { detach: true, .. })))
+    }
+
+    /// Returns whether the final `RETURN`, or a `WITH` among those just before it, has `ORDER BY`.
+    pub fn is_ordered(&self) -> bool {
+        let Body::Query(query) = &self.syntax.body else { return false };
+        let [branch] = &query.branches[..] else { return false };
+        let mut projections = branch.kind.iter().rev().map_while(|clause| match &clause.kind {
+            ClauseKind::Return(projection) | ClauseKind::With { projection, .. } => {
+                Some(projection)
+            }
+            _ => None,
+        });
+        projections.any(|projection| projection.order.is_some())
     }
 
     /// Returns whether the statement creates a node table.
@@ -248,10 +262,6 @@ impl Engine {
         limits: Limits,
         seed: u64,
     ) -> Result<QueryOutput, Error> {
-        if let Body::Schema(change) = &statement.syntax.body {
-            let message = Box::pin(apply_schema_statement(change, graph)).await?;
-            return Ok(QueryOutput::from_message(&message));
-        }
         self.execute_in(statement, parameters, graph, Environment::start_now(graph, limits, seed))
             .await
     }
@@ -264,6 +274,10 @@ impl Engine {
         graph: &mut Graph<'_>,
         environment: Environment,
     ) -> Result<QueryOutput, Error> {
+        if let Body::Schema(change) = &statement.syntax.body {
+            let message = Box::pin(apply_schema_statement(change, graph)).await?;
+            return Ok(QueryOutput::from_message(&message));
+        }
         let run = self.run_query(statement, parameters, graph, environment, None);
         run.await.map_err(|error| error.into_error(&statement.text))
     }
@@ -360,7 +374,10 @@ impl Engine {
             let profiled_count = (mode == Mode::Profile).then_some(plan.allocator.operator_count);
             let mut state = create_state(&plan, parameters, graph, environment, profiled_count)?;
             state.sink = sink;
-            state.enable_batches(&plan, self.options.execution_mode);
+            // Batches read the snapshot: they see no write of the transaction, and record no read.
+            if graph.transaction().is_read_only() {
+                state.enable_batches(&plan, self.options.execution_mode);
+            }
             let rows = state.run_plan(&plan, graph, environment.limits).await?;
             if mode == Mode::Rows {
                 return Ok(QueryOutput { columns: plan.query.columns.clone(), rows });

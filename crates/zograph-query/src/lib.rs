@@ -36,4 +36,5 @@ pub use result_type::ResultType;
 pub use types::Kinds;
 pub use value::{
     Collection, DateTime, Duration, Entity, Entries, Path, Value, annotate_list, hash_value,
+    normalize_typed_json,
 };

@@ -23,7 +23,7 @@ use crate::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MAX_WAIT_S, RowHistoryRequest,
     RowHistoryResponse,
 };
-use crate::query::QueryRequest;
+use crate::query::{QueryRequest, TransactionRequest};
 use crate::response_memory::ResponseReservation;
 use crate::stream::QueryStreamRequest;
 use crate::{
@@ -157,6 +157,8 @@ define_follower_reads! {
         |request| (&request.branch, create_route(None, &"changes", true));
     RowHistoryRequest, b'H', get_row_history,
         |request| (&request.branch, create_route(None, &(&request.table, &request.key), true));
+    TransactionRequest, b'X', run_transaction,
+        |request| (&request.branch, create_route(None, &request.statements.first(), true));
     DiffRequest, b'D', get_diff,
         |request| (request.get_branches()[0], create_route(None, &request.get_branches(), true));
 }

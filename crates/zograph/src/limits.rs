@@ -36,3 +36,5 @@ pub const MAX_METADATA_BYTES: usize = 8 << 10;
 pub const MAX_COUNTED_ROW_COUNT: u64 = 10_000;
 /// The same limit, for the bytes of those entries.
 pub const MAX_COUNTED_BYTES: usize = 16 << 20;
+/// The most statements in a transaction.
+pub const MAX_STATEMENT_COUNT: usize = 1_000;

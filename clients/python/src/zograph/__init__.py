@@ -2,6 +2,7 @@
 
 from . import models, mutations, options
 from ._client import AsyncClient, Client
+from ._queries import Statement
 from .errors import (
     ConflictError,
     ConstraintViolationError,
@@ -39,6 +40,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "ResultLostError",
+    "Statement",
     "StoreDeniedError",
     "ThrottledError",
     "UnauthenticatedError",

@@ -184,6 +184,7 @@ class Client:
     query_arrow = _wrap_call(AsyncClient.query_arrow)
     query_pandas = _wrap_call(AsyncClient.query_pandas)
     execute = _wrap_call(AsyncClient.execute)
+    run_transaction = _wrap_call(AsyncClient.run_transaction)
     read = _wrap_call(AsyncClient.read)
     get_version = _wrap_call(AsyncClient.get_version)
     find_version_at = _wrap_call(AsyncClient.find_version_at)

@@ -1,14 +1,14 @@
 """Queries, with results of any size."""
 
-from collections.abc import AsyncIterator, Mapping
-from typing import TYPE_CHECKING, Any, Unpack
+from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from typing import TYPE_CHECKING, Any, NamedTuple, Unpack
 
 from . import errors
 from ._annotations import annotate_parameters, decode_annotated
 from ._operations import Operations
 from ._session import Session
 from ._streams import ArrowDecoder, JsonLinesDecoder, ResultStream
-from .models import QueryResult
+from .models import QueryResult, TransactionResult
 from .mutations import Record
 from .options import SnapshotOptions, WriteOptions
 
@@ -17,6 +17,27 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _STREAM_PATH = "/v1/query-stream"
+
+
+class Statement(NamedTuple):
+    """A statement of a transaction, which is a conflict unless it returns `expected_rows`."""
+
+    query: str
+    parameters: Record | None = None
+    expected_rows: Sequence[Sequence[Any]] | None = None
+
+
+def _encode_statement(statement: str | Statement) -> dict[str, Any]:
+    if isinstance(statement, str):
+        return {"query": statement}
+    transposed = zip(*statement.expected_rows or (), strict=True)
+    columns = {str(index): values for index, values in enumerate(transposed)}
+    column_types = annotate_parameters(columns)
+    return {
+        **statement._asdict(),
+        "parameter_types": annotate_parameters(statement.parameters),
+        "expected_types": [column_types.get(name) for name in columns] if column_types else None,
+    }
 
 
 def _build_statement(query: str, parameters: Record | None, typed_results: bool) -> dict[str, Any]:
@@ -151,3 +172,29 @@ class QueryOperations(Operations):
         result = await self._send_write("POST", "/v1/query", fields, QueryResult)
         _decode_rows(result.rows, result.column_types)
         return result
+
+    async def run_transaction(
+        self,
+        statements: Iterable[str | Statement],
+        *,
+        typed_results: bool = False,
+        expected_version: int | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> TransactionResult:
+        """Runs `statements` in order, as one commit. Each sees the writes of the earlier ones.
+
+        If the rows of one differ from its `expected_rows`, it raises `ConflictError` and nothing is
+        written.
+        """
+        if isinstance(statements, str | Statement):
+            raise TypeError("`statements` must be a list of statements, not one statement")
+        fields = self._build_fields(
+            options,
+            statements=[_encode_statement(statement) for statement in statements],
+            typed_results=typed_results or None,
+            expected_version=expected_version,
+        )
+        response = await self._send_write("POST", "/v1/transaction", fields, TransactionResult)
+        for result in response.results:
+            _decode_rows(result.rows, result.column_types)
+        return response

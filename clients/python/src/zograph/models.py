@@ -48,6 +48,29 @@ class ReadResult(Struct, frozen=True):
     results: list[RowPage]
 
 
+class StatementResult(Struct, frozen=True):
+    """The rows of one statement, as the response to a transaction has them."""
+
+    columns: list[str]
+    rows: list[list[Any]]
+    column_types: list[Any] | None = None
+
+    def to_dicts(self) -> list[Row]:
+        """Returns each row by column name."""
+        return [dict(zip(self.columns, row, strict=True)) for row in self.rows]
+
+
+class TransactionResult(Struct, frozen=True):
+    """The result of each statement. `write_id` is None if none of them writes."""
+
+    version: int
+    results: list[StatementResult]
+    write_id: str | None = None
+    replayed: bool = False
+    counts: RowCounts | None = None
+    rows_expired: bool = False
+
+
 class QueryResult(Struct, frozen=True):
     """The rows of a query at `version`, which a write query created.
 

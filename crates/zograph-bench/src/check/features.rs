@@ -22,7 +22,7 @@ pub(crate) enum Feature {
     Loads,
     /// Forks, commits on them, merges, deletions and re-creations.
     Branches,
-    /// Read and write queries.
+    /// Read and write queries, and transactions.
     Queries,
     /// Pins, compaction and garbage collection.
     Maintenance,
@@ -67,20 +67,25 @@ impl Client {
             json!({"route": "query", "mutations": payloads.build_transfer(&transfer)}),
         );
         let table = &self.recorder.tables.account;
-        let body = json!({
-            "query": format!(
+        let parameters =
+            json!({"from": transfer.0, "to": transfer.1, "amount": transfer.2, "writer": write_id});
+        let (path, body) = if self.random.random_bool(0.5) {
+            let query = format!(
                 "MATCH (a:{table} {{id: $from}}), (b:{table} {{id: $to}}) SET a.value = a.value - $amount, \
                  b.value = b.value + $amount, a.writer = $writer, b.writer = $writer"
-            ),
-            "parameters": {"from": transfer.0, "to": transfer.1, "amount": transfer.2, "writer": write_id},
-        });
-        self.decide_write(&Request::post(
-            "main",
-            Operation::Write { write_id, effect },
-            "/v1/query",
-            body,
-        ))
-        .await;
+            );
+            ("/v1/query", json!({"query": query, "parameters": parameters}))
+        } else {
+            let statements = [("$from", '-'), ("$to", '+')].map(|(id, sign)| {
+                let query = format!(
+                    "MATCH (a:{table} {{id: {id}}}) SET a.value = a.value {sign} $amount, a.writer = $writer"
+                );
+                json!({"query": query, "parameters": parameters})
+            });
+            ("/v1/transaction", json!({ "statements": statements }))
+        };
+        let operation = Operation::Write { write_id, effect };
+        self.decide_write(&Request::post("main", operation, path, body)).await;
     }
 
     async fn read_by_query(&mut self) {

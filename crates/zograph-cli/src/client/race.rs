@@ -19,9 +19,10 @@ const MAX_HEDGED_BYTES: usize = 1 << 20;
 /// How often a call checks the health of its servers and the budget.
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// Like GET requests, these may be sent twice at once: they read, or have a write ID.
-const HEDGED_PATHS: [&str; 9] = [
+const HEDGED_PATHS: [&str; 10] = [
     "/v1/commit",
     "/v1/query",
+    "/v1/transaction",
     "/v1/read",
     "/v1/history",
     "/v1/write-status",

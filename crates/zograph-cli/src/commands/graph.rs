@@ -100,12 +100,11 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let (mut request, named_branch) =
                 read_request(&file, |mutations| CommitRequest { mutations, ..Default::default() })?;
             request.branch = choose_branch(named_branch, branch)?;
-            let (write_id, message, metadata) = write.into_fields();
-            request.write_id = write_id.or(request.write_id);
-            request.message = message.or(request.message);
-            if let Some(metadata) = metadata {
-                request.metadata.get_or_insert_default().extend(metadata);
-            }
+            write.override_fields(
+                &mut request.write_id,
+                &mut request.message,
+                &mut request.metadata,
+            );
             request.expected_version = expected_version.or(request.expected_version);
             if request.branch == MAIN_BRANCH
                 && matches!(request.mutations.first(), Some(Mutation::CreateTable(table)) if table.kind == TableKind::Node)
@@ -166,7 +165,7 @@ struct BranchField {
 
 /// Reads a request body from `path`, or an array that `wrap_items` turns into one. Also returns the
 /// branch that the body names.
-fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
+pub(super) fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
     path: &Path,
     wrap_items: impl FnOnce(Vec<Item>) -> T,
 ) -> Result<(T, Option<String>)> {
@@ -181,7 +180,7 @@ fn read_request<T: DeserializeOwned, Item: DeserializeOwned>(
 }
 
 /// Returns the branch that the file or the command line names, which must not disagree.
-fn choose_branch(in_body: Option<String>, argument: Option<String>) -> Result<String> {
+pub(super) fn choose_branch(in_body: Option<String>, argument: Option<String>) -> Result<String> {
     match (in_body, argument) {
         (Some(in_body), Some(branch)) if branch != in_body => {
             let message = format!("the body names branch {in_body}, but --branch is {branch}");

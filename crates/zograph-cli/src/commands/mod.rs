@@ -140,6 +140,21 @@ fn parse_metadata_entry(text: &str) -> Result<(String, String), &'static str> {
 }
 
 impl WriteArguments {
+    /// Applies the given arguments to these fields of a request body.
+    fn override_fields(
+        self,
+        write_id: &mut Option<String>,
+        message: &mut Option<String>,
+        metadata: &mut Option<zograph::Metadata>,
+    ) {
+        let (given_write_id, given_message, given_metadata) = self.into_fields();
+        *write_id = given_write_id.or(write_id.take());
+        *message = given_message.or(message.take());
+        if let Some(entries) = given_metadata {
+            metadata.get_or_insert_default().extend(entries);
+        }
+    }
+
     /// Returns the write ID, the message and the metadata.
     fn into_fields(self) -> (Option<String>, Option<String>, Option<zograph::Metadata>) {
         let has_metadata = !self.metadata_entries.is_empty();

@@ -1,7 +1,8 @@
-//! `zograph query`: one statement, a script, or the interactive shell.
+//! `zograph query` and `transaction`: one statement, a script, or the interactive shell.
 
 mod shell;
 mod stream;
+mod transaction;
 
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
@@ -25,41 +26,53 @@ use crate::client::IfMissing;
 use crate::input::read_text;
 use crate::output::{escape_controls, format_table, ignore_closed_stdout};
 
+const EXPIRED_ROWS_NOTICE: &str = "the returned rows have expired";
+
 #[derive(Subcommand)]
 pub(super) enum Command {
     /// Run graph queries; with no statement, start the interactive shell
     #[command(
         after_help = "Example:\n  zograph query 'MATCH (f:File {path: $path}) RETURN f' -p path=a.py"
     )]
-    Query {
-        /// Statements separated by `;`, each a request of its own [default: stdin, or the shell]
-        statements: Option<String>,
-        /// Read the statements from this file
-        #[arg(long, short, conflicts_with = "statements")]
-        file: Option<PathBuf>,
-        /// The value of $NAME: JSON, or else a string. With a type, as in day:date=2026-03-01, the
-        /// text of a column of that type
-        #[arg(long = "parameter", short, value_name = "NAME[:TYPE]=VALUE", value_parser = parse_parameter)]
-        parameters: Vec<(String, Parameter)>,
-        #[command(flatten)]
-        branch: BranchArgument,
-        #[command(flatten)]
-        snapshot: SnapshotArguments,
-        /// Refuse statements that write
-        #[arg(long)]
-        read_only: bool,
-        /// Stream the result of one read to stdout in this format
-        #[arg(long, conflicts_with = "expected_version")]
-        format: Option<ResultFormat>,
-        #[command(flatten)]
-        write: WriteArguments,
-        /// Refuse a write unless the branch is at this version
-        #[arg(long, value_name = "VERSION")]
-        expected_version: Option<u64>,
-        /// Run a SET, REMOVE or DELETE as a job at once, without trying one ordinary commit first
-        #[arg(long, conflicts_with = "format")]
-        as_job: bool,
-    },
+    Query(QueryArguments),
+    /// Run statements as one commit, each with its own parameters and expected rows
+    #[command(after_help = "Example:\n  echo '[{\"query\": \"MATCH (f:File) RETURN count(f)\", \
+        \"expected_rows\": [[0]]}, {\"query\": \"DROP TABLE File\"}]' | zograph transaction")]
+    Transaction(transaction::TransactionArguments),
+}
+
+#[derive(clap::Args)]
+pub(super) struct QueryArguments {
+    /// Statements separated by `;`, each a request of its own [default: stdin, or the shell]
+    statements: Option<String>,
+    /// Read the statements from this file
+    #[arg(long, short, conflicts_with = "statements")]
+    file: Option<PathBuf>,
+    /// The value of $NAME: JSON, or else a string. With a type, as in day:date=2026-03-01, the
+    /// text of a column of that type
+    #[arg(long = "parameter", short, value_name = "NAME[:TYPE]=VALUE", value_parser = parse_parameter)]
+    parameters: Vec<(String, Parameter)>,
+    #[command(flatten)]
+    branch: BranchArgument,
+    #[command(flatten)]
+    snapshot: SnapshotArguments,
+    /// Refuse statements that write
+    #[arg(long)]
+    read_only: bool,
+    /// Stream the result of one read to stdout in this format
+    #[arg(long, conflicts_with = "expected_version")]
+    format: Option<ResultFormat>,
+    #[command(flatten)]
+    write: WriteArguments,
+    /// Refuse a write unless the branch is at this version
+    #[arg(long, value_name = "VERSION")]
+    expected_version: Option<u64>,
+    /// Run a SET, REMOVE or DELETE as a job at once, without trying one ordinary commit first
+    #[arg(long, conflicts_with = "format")]
+    as_job: bool,
+    /// Run all statements as one commit
+    #[arg(long, conflicts_with_all = ["format", "as_job", "version", "tag", "time"])]
+    transaction: bool,
 }
 
 fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
@@ -83,7 +96,16 @@ fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
 
 #[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
-    let Command::Query {
+    match command {
+        Command::Query(arguments) => run_script(arguments, client, output).await,
+        Command::Transaction(arguments) => {
+            transaction::run_transaction(arguments.read_request()?, client, output).await
+        }
+    }
+}
+
+async fn run_script(arguments: QueryArguments, client: &Client, output: Output) -> Result<()> {
+    let QueryArguments {
         statements,
         file,
         parameters,
@@ -94,7 +116,8 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         write,
         expected_version,
         as_job,
-    } = command;
+        transaction: is_transaction,
+    } = arguments;
     let (write_id, message, metadata) = write.into_fields();
     let is_guarded = write_id.is_some() || expected_version.is_some();
     let template = QueryRequest {
@@ -112,11 +135,12 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     };
     let template = (parameters.into_iter())
         .fold(template, |request, (name, value)| request.with_parameter(&name, value));
-    let guard_error = "--write-id and --expected-version apply to one statement";
+    let guard_error =
+        "--write-id and --expected-version apply to one statement, or to a --transaction";
     let script = match (statements, file) {
         (Some(statements), _) => statements,
         (None, Some(file)) => read_text(&file)?.1,
-        (None, None) if io::stdin().is_terminal() && format.is_none() => {
+        (None, None) if io::stdin().is_terminal() && format.is_none() && !is_transaction => {
             ensure!(!is_guarded, guard_error);
             return shell::run_shell(template, client, output).await;
         }
@@ -124,6 +148,10 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     };
     let (mut statements, remainder) = split_statements(&script);
     statements.extend((!remainder.is_empty() || statements.is_empty()).then_some(remainder));
+    if is_transaction {
+        let request = transaction::build_request(&statements, template);
+        return transaction::run_transaction(request, client, output).await;
+    }
     ensure!(statements.len() == 1 || !is_guarded, guard_error);
     if let Some(format) = format {
         ensure!(statements.len() == 1, "--format applies to one statement");
@@ -170,12 +198,17 @@ async fn run_statement(
     output.print_value(&response, format_response)
 }
 
-async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
-    if request.branch == zograph::MAIN_BRANCH
-        && !request.read_only
-        && is_node_table_creation(&request.query, &Runtime::system()).await?
-    {
+/// Creates a missing local database if the first statement `text` of a write can succeed in an empty one.
+async fn create_database_for(text: &str, branch: &str, client: &Client) -> Result<()> {
+    if branch == zograph::MAIN_BRANCH && is_node_table_creation(text, &Runtime::system()).await? {
         client.open_local_database(IfMissing::Create).await?;
+    }
+    Ok(())
+}
+
+async fn send_write_query(request: &QueryRequest, client: &Client) -> Result<QueryResponse> {
+    if !request.read_only {
+        create_database_for(&request.query, &request.branch, client).await?;
     }
     Ok(client
         .send_write_with_progress(Method::POST, "/v1/query", request, print_progress())
@@ -192,21 +225,24 @@ fn format_row_count(row_count: usize) -> String {
     format!("{row_count} row{}", if row_count == 1 { "" } else { "s" })
 }
 
-fn format_response(response: &QueryResponse) -> String {
-    let (mut lines, mut summary) = (Vec::new(), Vec::new());
-    if response.rows_expired {
-        summary.push("the returned rows have expired".to_owned());
-    } else if !response.columns.is_empty() {
-        lines.push(format_rows(&response.columns, &response.rows));
-        summary.push(format_row_count(response.rows.len()));
-    }
-    summary.push(match (&response.write_id, response.replayed) {
-        (Some(write_id), replayed) => {
-            let action = if replayed == Some(true) { "already committed as" } else { "committed" };
-            format!("{action} version {}, write ID {}", response.version, escape_controls(write_id))
+fn format_version(version: u64, write_id: Option<&str>, is_replay: bool) -> String {
+    let action = if is_replay { "already committed as" } else { "committed" };
+    match write_id {
+        Some(write_id) => {
+            format!("{action} version {version}, write ID {}", escape_controls(write_id))
         }
-        (None, _) => format!("version {}", response.version),
-    });
-    lines.push(format!("({})", summary.join(", ")));
-    lines.join("\n")
+        None => format!("version {version}"),
+    }
+}
+
+fn format_response(response: &QueryResponse) -> String {
+    let QueryResponse { version, columns, rows, write_id, replayed, .. } = response;
+    let version = format_version(*version, write_id.as_deref(), *replayed == Some(true));
+    match columns.is_empty() {
+        _ if response.rows_expired => format!("({EXPIRED_ROWS_NOTICE}, {version})"),
+        true => format!("({version})"),
+        false => {
+            format!("{}\n({}, {version})", format_rows(columns, rows), format_row_count(rows.len()))
+        }
+    }
 }

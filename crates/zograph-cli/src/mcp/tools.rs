@@ -52,6 +52,8 @@ define_tools! {
         "Run a read-only Cypher query. Pass values as `parameters`, and add a LIMIT.",
     "write_query" POST "/v1/query" is_write: true
         "Run a Cypher query that creates, changes or deletes rows, as one commit.",
+    "transaction" POST "/v1/transaction" is_write: true
+        "Run several Cypher statements as one commit. To write only if what you read is unchanged, repeat that query with its rows as `expected_rows`.",
     "commit" POST "/v1/commit" is_write: true
         "Apply row and schema mutations in order, as one commit.",
     "load" POST "/v1/loads" is_write: true

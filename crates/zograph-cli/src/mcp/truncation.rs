@@ -51,14 +51,23 @@ fn remove_cursors(value: &mut Value) {
     }
 }
 
-/// Collects the lists with several entries, except those that describe a query's columns.
+/// Collects the lists with several entries, except those that describe a query's columns. Of a
+/// transaction's `results` it collects the rows, so that every statement keeps its result.
 fn collect_outermost_lists<'a>(value: &'a mut Value, lists: &mut Vec<&'a mut Vec<Value>>) {
-    match value {
-        Value::Array(items) if items.len() > 1 => lists.push(items),
-        Value::Object(fields) => (fields.iter_mut())
-            .filter(|(name, _)| !matches!(name.as_str(), "columns" | "column_types"))
-            .for_each(|(_, field)| collect_outermost_lists(field, lists)),
-        _ => {}
+    let has_several_rows =
+        |result: &Value| result["rows"].as_array().is_some_and(|it| it.len() > 1);
+    let Value::Object(fields) = value else {
+        return lists.extend(value.as_array_mut().filter(|items| items.len() > 1));
+    };
+    for (name, field) in fields {
+        match name.as_str() {
+            "columns" | "column_types" => {}
+            "results" if field.as_array().into_iter().flatten().any(has_several_rows) => {
+                let results = field.as_array_mut().into_iter().flatten();
+                results.for_each(|result| collect_outermost_lists(result, lists));
+            }
+            _ => collect_outermost_lists(field, lists),
+        }
     }
 }
 
@@ -118,6 +127,18 @@ mod tests {
             );
             assert_eq!(output["truncated"], LIST_NOTICE);
         }
+    }
+
+    #[test]
+    fn every_statement_of_a_transaction_keeps_its_result() {
+        let results = [500, 1, 0].map(|count| json!({"columns": ["a"], "rows": vec![[7]; count]}));
+        let text = truncate_output(json!({"version": 3, "results": results}), 1_000);
+        let output: Value = serde_json::from_str(&text).unwrap();
+        assert_eq!(output["results"].as_array().unwrap()[1..], results[1..]);
+        assert_eq!(
+            (&output["results"][0]["rows"][9], &output["truncated"]),
+            (&json!([7]), &json!(LIST_NOTICE))
+        );
     }
 
     #[test]

@@ -99,7 +99,7 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
         call("load", json!({"branch": "agent/b", "scip": {}, "inputs": inputs})).await.unwrap();
     assert_eq!(load["tables"][0]["table"], "File");
     let tools = session.list_all_tools().await.unwrap();
-    assert_eq!(tools.len(), 12);
+    assert_eq!(tools.len(), 13);
     for tool in tools {
         let schema = tool.schema_as_json_value();
         assert!(

@@ -105,3 +105,25 @@ async fn a_write_through_servers_takes_effect_once() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_transaction_is_one_commit() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_arguments = async |arguments: &[&str], input: &str| {
+        run_command(create_command(arguments).arg("--store").arg(directory.path()), input).await
+    };
+    let script = format!("{SCRIPT}; MATCH (f:File) RETURN f.size");
+    let output =
+        run_arguments(&["query", "--transaction", "-psize=7", "--write-id=w"], &script).await;
+    assert!(
+        output.into_text().ends_with("f.size\n7\n(1 row)\n(committed version 2, write ID w)\n")
+    );
+
+    let build_body = |size: i64| {
+        let check = json!({"query": "MATCH (f:File) RETURN f.size", "expected_rows": [[size]]});
+        json!([{"query": "MATCH (f:File) SET f.size = f.size + 1"}, check]).to_string()
+    };
+    run_arguments(&["transaction"], &build_body(7)).await.assert_failure(3, "statements[1]");
+    let response = run_arguments(&["transaction", "--json"], &build_body(8)).await.into_json();
+    assert_eq!((&response["version"], &response["results"][1]["rows"]), (&json!(3), &json!([[8]])));
+}

@@ -10,12 +10,13 @@ use serde_json::{Value, json};
 use crate::support::{create_command, start_cluster};
 
 /// The schemas of the manual's objects, by a field that only they have.
-const SCHEMAS_BY_FIELD: [(&str, &[&str]); 8] = [
+const SCHEMAS_BY_FIELD: [(&str, &[&str]); 9] = [
     ("op", &["Mutation", "ReadOperation"]),
     ("mutations", &["CommitRequest"]),
     ("requests", &["ReadRequest"]),
     ("results", &["ReadResponse"]),
-    ("query", &["QueryRequest"]),
+    ("query", &["QueryRequest", "TransactionStatement"]),
+    ("statements", &["TransactionRequest"]),
     ("inputs", &["UploadedLoadRequest"]),
     ("progress", &["JobInfo"]),
     ("status", &["WriteStatus"]),

@@ -113,6 +113,11 @@ impl Transaction {
         Self { meter, ..Self::read_only(snapshot) }
     }
 
+    /// Whether this is from [`Self::read_only`], so that a reader may use its snapshot directly.
+    pub fn is_read_only(&self) -> bool {
+        self.read_set.is_none()
+    }
+
     /// Returns a handle that makes reads ahead of this transaction.
     pub fn create_prefetcher(&self) -> Prefetcher {
         let results = self.prefetched.get_or_init(Arc::default).clone();

@@ -114,7 +114,7 @@ impl ResultBuilder {
         let prefix = format!("the result exceeds {limit_kib} KiB after {row_count} rows");
         if execution.state.sink.is_some() {
             Reason::LimitExceeded.to_error(format!("one row of the result exceeds {limit_kib} KiB"))
-        } else if execution.plan.is_write {
+        } else if !execution.transaction.is_read_only() {
             Reason::ResultTooLarge
                 .to_error(format!("{prefix}; add LIMIT, or return fewer properties"))
         } else {

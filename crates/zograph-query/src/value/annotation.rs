@@ -24,6 +24,12 @@ fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
     Reason::InvalidArgumentType.fail(message.to_string())
 }
 
+/// Returns `json` with one spelling for all equal scalars that have a type in `annotation`.
+pub fn normalize_typed_json(json: &Json, annotation: &Json) -> Result<Json, zograph_commit::Error> {
+    let value = Value::from_annotated_json(json, annotation);
+    value.map(|value| value.to_json()).map_err(|error| error.into_error(""))
+}
+
 impl Value {
     /// Converts `json`, whose scalars have the types in `annotation`.
     pub(crate) fn from_annotated_json(json: &Json, annotation: &Json) -> Result<Self> {

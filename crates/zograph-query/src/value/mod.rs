@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde_json::Value as Json;
 
-pub use annotation::annotate_list;
+pub use annotation::{annotate_list, normalize_typed_json};
 pub(crate) use coercion::{Coercion, Domain};
 pub use compare::hash_value;
 pub(crate) use compare::{GroupKey, order_values};

@@ -4,7 +4,9 @@ use axum::Extension;
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use zograph::query::{QueryRequest, QueryResponse, is_write_statement};
+use zograph::query::{
+    QueryRequest, QueryResponse, TransactionRequest, TransactionResponse, is_write_statement,
+};
 use zograph::stream::{EncodedStream, QueryStreamRequest, StreamFormat, TableStreamRequest};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
@@ -12,6 +14,7 @@ use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, rou
 pub(super) fn build_router() -> OpenApiRouter {
     OpenApiRouter::new()
         .routes(routes!(run_query))
+        .routes(routes!(run_transaction))
         .routes(routes!(stream_query))
         .routes(routes!(stream_table))
 }
@@ -32,6 +35,25 @@ async fn run_query(
         database = caller.authorize_write(&request.branch, &mut request.write_id)?;
     }
     Ok(Json(database.query(request).await?))
+}
+
+/// Run several statements as one serializable commit.
+///
+/// They run in order and see each other's writes. If one fails, or its rows differ from its
+/// `expected_rows`, nothing is written. If none writes, they read one snapshot and need only the
+/// read right.
+#[utoipa::path(post, path = "/v1/transaction", request_body = TransactionRequest,
+    responses((status = 200, description = "The rows; a commit is durable", body = TransactionResponse)))]
+async fn run_transaction(
+    caller: Caller,
+    Json(mut request): Json<TransactionRequest>,
+) -> JsonResult<TransactionResponse> {
+    request.statements.first().inspect(|statement| caller.record_query(&statement.query));
+    let mut database = caller.authorize_branch(Right::Read, &request.branch)?;
+    if request.is_write(database.store().runtime()).await? {
+        database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    }
+    Ok(Json(database.run_transaction(request).await?))
 }
 
 /// A failure aborts the body, so that no HTTP client takes the response for complete.

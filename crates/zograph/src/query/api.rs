@@ -21,7 +21,7 @@ pub struct QueryRequest {
     pub query: String,
     /// The values of `$name` in the text.
     #[serde(default, deserialize_with = "deserialize_parameters")]
-    #[schema(value_type = Option<Object>)]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
     pub parameters: Map<String, Json>,
     /// The types of the parameters that hold bytes, dates, timestamps, durations or non-finite
     /// floats as strings, by name. A type name such as "date" applies to a scalar or to every
@@ -29,7 +29,7 @@ pub struct QueryRequest {
     /// to the elements of a list one by one. Null is plain JSON.
     #[serde(default, deserialize_with = "deserialize_parameters")]
     #[serde(skip_serializing_if = "Map::is_empty")]
-    #[schema(value_type = Option<Object>)]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
     pub parameter_types: Map<String, Json>,
     /// Adds `column_types` to the response.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -68,12 +68,7 @@ impl QueryRequest {
     /// Sets the parameter `$name`, and its type if JSON would lose that.
     #[must_use]
     pub fn with_parameter(mut self, name: &str, value: impl Into<Parameter>) -> Self {
-        let Parameter { json, annotation } = value.into();
-        self.parameters.insert(name.to_owned(), json);
-        match annotation {
-            Json::Null => self.parameter_types.remove(name),
-            annotation => self.parameter_types.insert(name.to_owned(), annotation),
-        };
+        value.into().insert_into(name, &mut self.parameters, &mut self.parameter_types);
         self
     }
 }

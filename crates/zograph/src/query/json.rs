@@ -200,3 +200,10 @@ pub(super) fn deserialize_column_types<'de, D: Deserializer<'de>>(
 ) -> Result<Option<Vec<Json>>, D::Error> {
     Ok(Option::deserialize(deserializer)?.map(unwrap_values))
 }
+
+pub(super) fn deserialize_optional_rows<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<Vec<Json>>>, D::Error> {
+    let rows = Option::<Vec<_>>::deserialize(deserializer)?;
+    Ok(rows.map(|rows| rows.into_iter().map(unwrap_values).collect()))
+}

@@ -12,6 +12,7 @@ mod job;
 mod json;
 mod parameter;
 mod payload;
+mod transaction;
 mod update;
 
 use std::sync::{Arc, LazyLock};
@@ -24,6 +25,9 @@ use payload::{QueryPayload, encode_statement};
 pub(crate) use payload::{evaluate, is_statement};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
+pub use transaction::{
+    StatementResult, TransactionRequest, TransactionResponse, TransactionStatement,
+};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, compute_digest};
 use zograph_graph::Graph;
 pub use zograph_query::split_statements;
@@ -45,6 +49,8 @@ const MIN_RESERVED_RESULT_BYTES: usize = 64 << 10;
 
 /// A request whose parameters take this much returns the memory that their parsing has reserved.
 const MIN_RELEASED_BYTES: usize = 1 << 20;
+
+const READ_ONLY_MESSAGE: &str = "the statement writes, but the request has `read_only`";
 
 /// Shared by all databases of the process, which gives their queries one memory limit.
 pub(crate) static ENGINE: LazyLock<Engine> =
@@ -83,6 +89,23 @@ fn convert_output(output: QueryOutput, typed_results: bool) -> StoredResult {
     StoredResult(output.columns, rows.collect(), types)
 }
 
+/// Reserves the memory of a read's result rows, which take `row_bytes`. They have outlived the
+/// reservation of their query, and their JSON values share nothing.
+fn reserve_result(row_bytes: usize) -> Result<()> {
+    if row_bytes >= MIN_RESERVED_RESULT_BYTES {
+        ResponseReservation::default().reserve_total(2 * row_bytes)?;
+    }
+    Ok(())
+}
+
+/// Returns the memory of a request's parsed parameters, which `payload` has replaced. The committer
+/// may be this process.
+fn release_parsed_request(payload: &[u8]) {
+    if payload.len() >= MIN_RELEASED_BYTES / 8 {
+        get_request_memory().inspect(|it| it.shrink_to(3 * payload.len()));
+    }
+}
+
 /// Returns whether the statement `text` writes, or its syntax error.
 pub async fn is_write_statement(text: &str, runtime: &Runtime) -> Result<bool> {
     Ok(ENGINE.prepare(text, runtime).await?.is_write())
@@ -106,11 +129,7 @@ async fn run_read_query(
     let output = ENGINE
         .execute(statement, parameters, &mut graph, Limits::READ, runtime.generate_u64())
         .await?;
-    // The rows have outlived the reservation of their query, and their JSON values share nothing.
-    let row_bytes = measure_rows(&output.rows);
-    if row_bytes >= MIN_RESERVED_RESULT_BYTES {
-        ResponseReservation::default().reserve_total(2 * row_bytes)?;
-    }
+    reserve_result(measure_rows(&output.rows))?;
     let typed_results = request.typed_results;
     let StoredResult(columns, rows, column_types) = match output.rows.len() {
         ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
@@ -208,7 +227,7 @@ impl Database {
             as_job,
         } = request;
         if read_only {
-            return reject_request("the statement writes, but the request has `read_only`");
+            return reject_request(READ_ONLY_MESSAGE);
         }
         if version.is_some() || tag.is_some() || time.is_some() {
             return reject_request(
@@ -220,10 +239,7 @@ impl Database {
             (typed_results || !parameter_types.is_empty()) && statement.get_new_index().is_none();
         let types = has_types.then_some((parameter_types, typed_results));
         let payload = encode_statement(&query, parameters, expected_version, types);
-        if payload.len() >= MIN_RELEASED_BYTES / 8 {
-            // The parsed parameters are gone, and the committer may be this process.
-            get_request_memory().inspect(|it| it.shrink_to(3 * payload.len()));
-        }
+        release_parsed_request(&payload);
         let write_id = Some(write_id.unwrap_or_else(|| self.generate_write_id()));
         let options = WriteOptions {
             branch,

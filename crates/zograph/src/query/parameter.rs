@@ -19,6 +19,20 @@ pub struct Parameter {
 }
 
 impl Parameter {
+    /// Sets the entry `name` of a request's parameter `values` and of their `types`.
+    pub(super) fn insert_into(
+        self,
+        name: &str,
+        values: &mut serde_json::Map<String, Json>,
+        types: &mut serde_json::Map<String, Json>,
+    ) {
+        values.insert(name.to_owned(), self.json);
+        match self.annotation {
+            Json::Null => types.remove(name),
+            annotation => types.insert(name.to_owned(), annotation),
+        };
+    }
+
     /// Creates a duration from ISO 8601 text, such as `P1M7D`. The query checks the text.
     pub fn from_duration_text(text: &str) -> Self {
         Self { json: text.into(), annotation: "duration".into() }

@@ -12,8 +12,9 @@ use zograph_store::boxed_future;
 use zograph_table::TableStore;
 
 use super::json::decode_parameters;
+use super::transaction::TransactionPayload;
 use super::update::PreparedUpdate;
-use super::{ENGINE, StoredResult, convert_output, index, reject_request};
+use super::{ENGINE, convert_output, index, reject_request};
 use crate::CommitKind;
 use crate::history::CommitDetails;
 use crate::payload::{PayloadKind, decode_payload};
@@ -32,6 +33,7 @@ pub(super) enum QueryPayload<'a> {
         typed_results: bool,
     },
     Update(ChangeSet, Box<PreparedUpdate>),
+    Transaction(TransactionPayload<'a>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,13 +44,13 @@ pub(super) struct WriteStatement<'a> {
 }
 
 /// Returns JSON that does not depend on the order of the keys in `map`.
-fn encode_map(map: Map<String, Json>) -> String {
+pub(super) fn encode_map(map: Map<String, Json>) -> String {
     let mut json = Json::Object(map);
     json.sort_all_objects();
     json.to_string()
 }
 
-pub(super) fn encode_result(result: &StoredResult) -> Result<Bytes> {
+pub(super) fn encode_result(result: &impl Serialize) -> Result<Bytes> {
     serde_json::to_vec(result)
         .map(Bytes::from)
         .or_else(|error| reject_request(format!("cannot encode the result: {error}")))
@@ -76,9 +78,9 @@ pub(super) fn encode_statement(
 
 /// A statement whose parameters are still JSON text, which takes up to a hundredth of their memory.
 pub(super) struct StatementRequest<'a> {
-    text: &'a str,
-    parameters_json: &'a str,
-    types_json: &'a str,
+    pub(super) text: &'a str,
+    pub(super) parameters_json: &'a str,
+    pub(super) types_json: &'a str,
     pub(super) typed_results: bool,
     pub(super) expected_version: Option<u64>,
 }
@@ -125,9 +127,12 @@ impl StatementRequest<'_> {
     }
 }
 
-/// Whether `payload`, given without its first byte, is a result of [`encode_statement`].
+/// Whether `payload`, given without its first byte, holds statements and not the plan of a job.
 pub(crate) fn is_statement(payload: &[u8]) -> bool {
-    decode_statement(payload).is_ok()
+    !matches!(
+        decode_payload(payload),
+        Err(_) | Ok(QueryPayload::Index(..) | QueryPayload::Update(..))
+    )
 }
 
 /// Decodes the result of [`encode_statement`], given without its first byte.
@@ -152,24 +157,28 @@ pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
 #[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let mut graph = Graph::open(transaction).await?;
-    let (output, typed_results) = match decode_payload(&payload)? {
+    let result = match decode_payload(&payload)? {
         QueryPayload::Statement(_) | QueryPayload::TypedStatement { .. } => {
             let request = decode_statement(&payload)?;
-            (request.execute_statement(&mut graph).await?, request.typed_results)
+            let output = request.execute_statement(&mut graph).await?;
+            encode_result(&convert_output(output, request.typed_results))
+        }
+        QueryPayload::Transaction(statements) => {
+            let seed = graph.transaction().get_seed();
+            encode_result(&statements.run_statements(&mut graph, Limits::WRITE, seed).await?)
         }
         QueryPayload::Index(change_set, index) => {
             let changes = change_set.open_changes(graph.transaction());
-            (index.publish_index(&changes, &mut graph).await?, false)
+            encode_result(&convert_output(index.publish_index(&changes, &mut graph).await?, false))
         }
         QueryPayload::Update(change_set, update) => {
             return update.publish(&change_set.open_changes(transaction), transaction).await;
         }
     };
-    let result = convert_output(output, typed_results);
     let tables = graph.finish().await?;
     if !tables.is_empty() {
         transaction.confirm_inferred_guard();
     }
     CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
-    encode_result(&result)
+    result
 }

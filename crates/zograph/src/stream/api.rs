@@ -39,11 +39,11 @@ pub struct QueryStreamRequest {
     pub query: String,
     /// The values of `$name` in the text.
     #[serde(default, deserialize_with = "deserialize_parameters")]
-    #[schema(value_type = Option<Object>)]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
     pub parameters: Map<String, Json>,
     /// As for `/v1/query`.
     #[serde(default, deserialize_with = "deserialize_parameters")]
-    #[schema(value_type = Option<Object>)]
+    #[schema(value_type = Option<std::collections::BTreeMap<String, Value>>)]
     pub parameter_types: Map<String, Json>,
     /// For `jsonl`, true adds `column_types` to each batch. For `arrow`, false makes bytes, dates
     /// and timestamps the strings that they are in JSON.

@@ -74,3 +74,24 @@ async fn collection_erases_the_result_rows_of_a_deleted_branch() {
     assert!(result_files.is_disjoint(&cluster.list_keys("")));
     cluster.assert_undamaged().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replay_of_an_expired_transaction_has_the_columns_of_each_statement() {
+    let (cluster, _) = Cluster::create(1).await;
+    let writer = cluster.start_process();
+    let request = json!({"write_id": "old", "statements": [
+        {"query": "CREATE (:File {path: 'secret', size: 1})"}, {"query": "RETURN 'secret' AS text"}]});
+    let send_request =
+        async || json!(writer.database.run_transaction(parse(request.clone())).await.unwrap());
+    let mut expected = send_request().await;
+    assert!(has_stored_rows(&cluster, "main", "old").await);
+    writer.commit("main", json!([])).await;
+    expire_history(&cluster).await;
+    writer.compact(json!({})).await;
+
+    assert!(!has_stored_rows(&cluster, "main", "old").await);
+    expected["results"][1]["rows"] = json!([]);
+    expected["rows_expired"] = json!(true);
+    expected["replayed"] = json!(true);
+    assert_eq!(send_request().await, expected);
+}

@@ -8,6 +8,7 @@ mod parameter_memory;
 mod parameters;
 mod queues;
 mod random_updates;
+mod statement_lists;
 mod streams;
 mod transactions;
 mod update_jobs;

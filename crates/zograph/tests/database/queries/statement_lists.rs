@@ -1,0 +1,138 @@
+//! Transactions of several statements.
+
+use futures::future::join_all;
+use serde_json::{Value as Json, json};
+use zograph::query::TransactionResponse;
+use zograph::{Database, ErrorCode, Result};
+
+use super::get_rows;
+use crate::harness::{Harness, assert_error, parse, upsert_files};
+use crate::load::fixture::Cluster;
+
+async fn run_statements(database: &Database, statements: Json) -> Result<TransactionResponse> {
+    database.run_transaction(parse(json!({ "statements": statements }))).await
+}
+
+fn list_statements(texts: &[&str]) -> Json {
+    texts.iter().map(|text| json!({ "query": text })).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_see_earlier_writes_and_are_replayed_as_one_commit() {
+    let harness = Harness::create(1).await;
+    // Outside a transaction, a scan of this many rows runs in batches on the snapshot.
+    let version = harness.commit("main", upsert_files("f", 20_000, 1)).await + 1;
+    let statements = list_statements(&[
+        "CREATE NODE TABLE Note(id INT64 PRIMARY KEY)",
+        "CREATE (:Note {id: 1}), (:File {path: 'new', size: 5})",
+        "MATCH (f:File) RETURN count(f), sum(f.size)",
+        "RETURN rand(), datetime()",
+        "RETURN rand(), datetime()",
+    ]);
+    let mut request = json!({"write_id": "w", "statements": statements});
+
+    let first = harness.database.run_transaction(parse(request.clone())).await.unwrap();
+    assert_eq!((first.version, first.counts.unwrap().inserted), (version, 2));
+    assert_eq!(first.results[2].rows, [[20_001, 20_005]]);
+    let (row, next_row) = (&first.results[3].rows[0], &first.results[4].rows[0]);
+    assert!(row[0] != next_row[0] && row[1] == next_row[1]);
+
+    let peer = harness.open_peer().await.database;
+    let second = peer.run_transaction(parse(request.clone())).await.unwrap();
+    assert_eq!(second, TransactionResponse { replayed: true, ..first });
+    request["statements"][1]["expected_rows"] = json!([]);
+    assert_error(peer.run_transaction(parse(request)).await, ErrorCode::WriteIdReused, "w");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_statement_is_named_and_nothing_is_written() {
+    let harness = Harness::create(2).await;
+    let version = harness.commit("main", upsert_files("f", 20_000, 1)).await;
+    let creation = "CREATE (:File {path: 'a'})-[:Imports]->(:File {path: 'b'})";
+    let large_result = "UNWIND range(1, 5000) AS n RETURN n";
+    for (texts, code, fragment) in [
+        (vec!["RETURN ("], ErrorCode::InvalidRequest, "statements[1]"),
+        (vec!["CREATE (:File {path: 'a'})"], ErrorCode::Conflict, "statements[1]"),
+        (
+            vec!["MATCH (f:File {path: 'a'}) DELETE f", "RETURN 1"],
+            ErrorCode::ConstraintViolation,
+            "statements[1]",
+        ),
+        (vec!["CREATE INDEX by_size FOR (f:File) ON (f.size)"], ErrorCode::LimitExceeded, "job"),
+        (vec![large_result; 20], ErrorCode::LimitExceeded, "limits of one statement"),
+        (vec!["MATCH (f:File) SET f.size = 2"; 11], ErrorCode::LimitExceeded, "200000"),
+        (vec!["RETURN 1"; 1_000], ErrorCode::LimitExceeded, "1001"),
+    ] {
+        let statements = list_statements(&[&[creation], &texts[..]].concat());
+        assert_error(run_statements(&harness.database, statements).await, code, fragment);
+    }
+    assert_error(
+        run_statements(&harness.database, json!([])).await,
+        ErrorCode::InvalidRequest,
+        "empty",
+    );
+    let request = json!({"read_only": true, "statements": list_statements(&[creation])});
+    let result = harness.database.run_transaction(parse(request)).await;
+    assert_error(result, ErrorCode::InvalidRequest, "read_only");
+
+    let count = list_statements(&["MATCH (f:File) RETURN count(f)"]);
+    let response = run_statements(&harness.database, count).await.unwrap();
+    assert_eq!((response.version, response.write_id), (version, None));
+    assert_eq!(response.results[0].rows, [[20_000]]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expected_rows_are_a_multiset_unless_the_statement_sorts() {
+    let database = Harness::create(3).await.database;
+    let unwind = "UNWIND [2, 1, 1] AS n";
+    for (clauses, expected_rows, is_equal) in [
+        ("RETURN n", json!([[1], [2], [1]]), true),
+        ("RETURN n", json!([[1], [2], [2]]), false),
+        ("RETURN n", json!([[1], [2]]), false),
+        ("RETURN n", json!([["1"], ["2"], ["1"]]), false),
+        ("RETURN n", json!([]), false),
+        ("RETURN n ORDER BY n", json!([[1], [1], [2]]), true),
+        ("RETURN n ORDER BY n", json!([[2], [1], [1]]), false),
+        ("WITH n ORDER BY n RETURN n", json!([[2], [1], [1]]), false),
+        ("RETURN {b: 1.0 * max(n), a: [null, 0.5]}", json!([[{"a": [null, 0.5], "b": 2}]]), true),
+        ("RETURN 9007199254740991 + max(n)", json!([[9_007_199_254_740_992.0]]), false),
+    ] {
+        let check = json!({"query": format!("{unwind} {clauses}"), "expected_rows": expected_rows});
+        for text in ["MERGE (:File {path: 'a'})", "RETURN 1"] {
+            let result = run_statements(&database, json!([{"query": text}, check])).await;
+            let error =
+                result.err().map(|it| (it.code, it.get_details()["statement_index"].clone()));
+            assert_eq!(error, (!is_equal).then(|| (ErrorCode::Conflict, json!(1))), "{check}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_decisions_on_one_range_are_serialized() {
+    let cluster = Cluster::new(4);
+    let databases = [cluster.open_database().await, cluster.open_database().await];
+    get_rows(&databases[0], "CREATE NODE TABLE Ticket(id STRING PRIMARY KEY, rank INT64)").await;
+    let count_text = "MATCH (t:Ticket) RETURN count(t)";
+    // Each client writes a key of its own, so only the read range orders them.
+    let take_ticket = async |client: usize| {
+        let database = &databases[client % 2];
+        let mut rows = get_rows(database, count_text).await;
+        for conflict_count in 0.. {
+            let creation = format!("CREATE (:Ticket {{id: '{client}', rank: {}}})", rows[0][0]);
+            let statements =
+                json!([{"query": count_text, "expected_rows": rows}, {"query": creation}]);
+            match run_statements(database, statements).await {
+                Ok(_) => return conflict_count,
+                result => {
+                    rows = assert_error(result, ErrorCode::Conflict, "expected_rows").get_details()
+                        ["rows"]
+                        .clone()
+                }
+            }
+        }
+        unreachable!()
+    };
+    assert!(join_all((0..12).map(take_ticket)).await.into_iter().sum::<u32>() > 0);
+    let ranks = get_rows(&databases[1], "MATCH (t:Ticket) RETURN t.rank ORDER BY t.rank").await;
+    assert_eq!(ranks, Json::from_iter((0..12).map(|rank| json!([rank]))));
+}

@@ -9,6 +9,10 @@
   attempts without a clock: those of an earlier generation can no longer publish. One shared marker would make concurrent backups fail each other.
   If the marker is missing after the publication, the snapshot may have new heads, so the backup deletes `last-backup` and the next one scans everything.
 - **Cost:** One put, three gets, one listing and one deletion for each backup.
-- **Limit:** A snapshot that is both taken and put back during one attempt has the marker. Like any copy of a store under writes, it can lack objects.
+- **Second fix:** A snapshot that is both taken and put back during one attempt has the marker, and lacks the objects put in between. No number of markers
+  detects that, since one put fits between any two. So the backup puts a second marker after its copies and then lists what it has put, and it reads the heads
+  back after the state is complete. A snapshot from before such a put lacks it, and one from after it has all that the read has found. That costs two listings
+  and one get for each changed branch, and 8 bytes of memory for each copied object. Running the copy pass twice would have doubled the reads of the source.
+  `backup_that_succeeds_despite_a_rollback_of_its_destination_is_complete` takes the snapshot at every request.
 - **Also:** A restore whose destination is emptied between the puts of its parts and of its state fails because of the missing part, and not with `conflict`.
 - **Test:** `backup_fails_if_its_destination_is_replaced_by_its_own_snapshot`.

@@ -7,7 +7,5 @@
 - **Fix:** The cleanup observes the published heads, so each deletion requires a head of the same copy that continues them. The parts to delete
   are chosen by a state that is read after their listing. The backup then fails with `conflict`.
 - **Cost:** One get for each publication.
-- **What remains (open):** A deletion or put that has passed its check has no condition that names the database. If the new database is a restore of an
-  earlier backup of the same source, it has the same keys and contents, and one delayed deletion for each branch still removes them. The backup then fails.
-- **Test:** `paused_backup_deletes_no_object_of_a_database_that_replaced_its_destination`, and
-  `delayed_deletion_of_a_backup_spares_a_restored_earlier_backup`, which is expected to fail.
+- **What remained:** A deletion or put that has passed its check; see [the keys of a copy](copy-namespace.md).
+- **Test:** `paused_backup_deletes_no_object_of_a_database_that_replaced_its_destination`.

@@ -30,6 +30,25 @@ need a visit before its retention has passed as well as after.
   first, since a name whose bounds rose meanwhile may be archived by then.
 - **Changes of the retention** cancel the expiries of active names only, so a name with an open job stays active.
 
+## A restored `main`
+
+The catalog goes back with `main`. Listings and backups then omitted the later branches without an error, and `gc` did not see which merge bases they need. Only `verify` noticed.
+Evidence has to lie outside `main`:
+
+| Option | Judgement |
+|---|---|
+| List the markers in every `gc` and backup | A request for each thousand dead names, and listings stay wrong |
+| One object with the catalog's position | One key cannot take 500 forks a second, and the first fork after the restore overwrites the evidence |
+| Intents of `main` that its head does not reach | `gc` deletes them, and failed takeovers leave some too |
+| **An empty object for each active name, and one for each deactivation since the last `gc`** | Chosen |
+
+Both objections to an object for each name (above) disappear: its key has the sequence, and it is only evidence, so its loss changes no answer. My first design had no witnesses of
+deactivations. A branch that was forked, merged into another fork and deleted after the restored state was then missing from backups, although that fork may use its files.
+One witness is enough for all deleted names, because a state that lacks any update lacks the last.
+
+A fork costs one more put, beside its activation. A deletion costs a put and a delete, after its reply. A listing costs one more list request for each thousand branches.
+A backup gives the copy its own witnesses, and rebuilds the source's catalog first, since the copy gets that catalog.
+
 ## Measurements
 
 2,000 agents each fork, commit one row, merge and delete. The figures are requests to the source store on the emulator's `s3` profile, from one run each, and include the start of the process.

@@ -10,7 +10,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `error`, `observable`, `flow`, `statistics` | Basic types |
-//! | `format`, `name` | The stored objects and their keys |
+//! | `format`, `name`, `name_witness` | The stored objects and their keys |
 //! | `key_generator` | Integers that are unique in the database |
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |
 //! | `identity`, `retired_names`, `options`, `context` | What the branches of a node share |
@@ -53,6 +53,7 @@ pub mod maintenance;
 mod members;
 mod name;
 mod name_catalog;
+mod name_witness;
 mod node;
 mod observable;
 mod operations;

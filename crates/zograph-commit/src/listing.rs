@@ -100,6 +100,7 @@ impl Node {
 
     /// Lists the names that have a head, and those whose head is lost, with the error.
     async fn list_names_with_losses(&self) -> Result<Vec<(BranchName, Option<Error>)>> {
+        self.resolve_namespace().await?;
         if let Completion::Backup(_) | Completion::Missing =
             self.context.identity.copy_status.get_completion()
         {

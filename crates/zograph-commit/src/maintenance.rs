@@ -23,7 +23,7 @@ pub use crate::operations::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 pub use crate::retired_names::{declare_unpublished_name, list_retired_names};
 
 use crate::format::legacy::HeadObject;
-use crate::format::{Epoch, Head, NameState, StoredHead};
+use crate::format::{Head, StoredHead};
 use crate::identity::publication::Completion;
 use crate::operations::{JobOperation, Request};
 use crate::retired_names::{format_lost_head_key, list_lost_owners};
@@ -107,11 +107,6 @@ impl Branch {
         if let Some(committer) = self.0.router.role.get_committer() {
             committer.wait_for_end().await;
         }
-    }
-
-    /// Marks this name as active in the catalog, on behalf of `epoch`.
-    pub async fn activate_name(&self, epoch: Epoch) -> Result<()> {
-        self.0.heads.update_entry(epoch.sequence, NameState::Active).await
     }
 
     /// Marks this name as deleted at `time_ms` in the catalog, if `head` allows that.

@@ -17,7 +17,7 @@ use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
 use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
 use crate::heads::read_database_id;
-use crate::identity::{Identity, create_missing_database_error};
+use crate::identity::{Identity, create_missing_database_error, read_marker};
 use crate::log::retry_after_missing_file;
 use crate::operations::{NameOperation, Request};
 use crate::replica::ReplicaCheckpoints;
@@ -60,6 +60,7 @@ impl Node {
     pub fn new(store: Store, evaluator: Arc<dyn Evaluator>, options: NodeOptions) -> Self {
         let (cache_bytes, disk_cache) = (options.cache_bytes, options.disk_cache.clone());
         let table_options = TableOptions { memory_bytes: options.memory_bytes, ..<_>::default() };
+        let store = store.clone_without_namespace();
         let tables = TableStore::with_disk_cache(store, cache_bytes, table_options, disk_cache);
         Self::with_tables(tables, evaluator, options)
     }
@@ -95,7 +96,7 @@ impl Node {
                 weak_branches.upgrade().map(|it| it.lock().open_branch(context, MAIN_BRANCH));
             let create_error = || Error::new(ErrorCode::Unavailable, "the database is closed");
             let request = Request::Names(NameOperation::Update(vec![entry]));
-            async move { main.ok_or_else(create_error)??.submit(request).await.map(drop) }.boxed()
+            async move { Ok(main.ok_or_else(create_error)??.submit(request).await?.result) }.boxed()
         };
         let context = Context {
             update_catalog: Box::new(update_catalog),
@@ -260,6 +261,24 @@ impl Node {
     /// changing an object that no head publishes.
     pub async fn check_database(&self) -> Result<DatabaseId> {
         read_database_id(&self.context).await?.ok_or_else(create_missing_database_error)
+    }
+
+    /// Reads the head of `main` unless this node has seen a head. Other keys depend on the database ID.
+    pub(crate) async fn resolve_namespace(&self) -> Result<()> {
+        if self.context.identity.get_database_id().is_some() {
+            return Ok(());
+        }
+        match read_database_id(&self.context).await {
+            // The other branches can still be verified.
+            Err(error) if error.code == ErrorCode::Damaged => {
+                let id = read_marker(self.store(), &BranchName::new(MAIN_BRANCH)?)
+                    .await?
+                    .ok_or(error)?;
+                self.store().initialize_namespace(|| id.get_key_namespace());
+                Ok(())
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Upgrades the database to this release's format, or finishes an interrupted upgrade. Running

@@ -43,6 +43,7 @@ impl Node {
 
     #[boxed_future]
     async fn fetch_tokens_object(&self, must_exist: bool) -> Result<(Option<Object>, bool)> {
+        self.resolve_namespace().await?;
         let store = self.store();
         let read_object = |pending: PendingObjects| async move {
             let stored = read_optional_object(store, TOKENS_KEY).await;
@@ -94,6 +95,7 @@ impl Node {
     /// change of the tokens.
     #[boxed_future]
     pub async fn store_pending_tokens(&self) -> Result<()> {
+        self.resolve_namespace().await?;
         if self.may_be_copy() {
             complete_publication(self.store()).await?;
         }

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::backend::MAX_KEYS_PER_REQUEST;
 use crate::boxed_future;
 use crate::key::check_prefix;
+use crate::namespace::restore_prefix;
 use crate::store::Shared;
 use crate::{ObjectInfo, Result, Store};
 
@@ -34,18 +35,24 @@ impl Store {
             return select_first_objects(pages, start_after, limit).await;
         }
         let Shared { backend, lists, .. } = &*self.shared;
+        let stored_prefix = &*self.resolve_key(prefix);
+        let start_after = start_after.map(|key| self.resolve_key(key));
         let mut objects: Vec<ObjectInfo> = Vec::new();
         while objects.len() < limit {
-            let cursor = objects.last().map(|object| object.key.as_str()).or(start_after);
+            let cursor =
+                objects.last().map(|object| object.key.as_str()).or(start_after.as_deref());
             let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
             let page = lists
-                .send_reliably(prefix, &0.into(), || backend.list_page(prefix, cursor, page_limit))
+                .send_reliably(prefix, &0.into(), || {
+                    backend.list_page(stored_prefix, cursor, page_limit)
+                })
                 .await?;
             objects.extend(page.objects);
             if !page.is_truncated {
                 break;
             }
         }
+        restore_prefix(&mut objects, stored_prefix, prefix);
         Ok(objects)
     }
 
@@ -57,11 +64,13 @@ impl Store {
         let read_page = move |cursor: Option<(String, Option<String>)>| async move {
             let Some((prefix, token)) = cursor else { return Ok(None) };
             check_prefix(&prefix)?;
-            let directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+            let stored_prefix = self.resolve_key(&prefix).into_owned();
+            let directory = &stored_prefix[..stored_prefix.rfind('/').map_or(0, |index| index + 1)];
             let create_request = || lister.list_directory(directory, token.as_deref());
             let (mut objects, token) =
                 lists.send_reliably(&prefix, &0.into(), create_request).await?;
-            objects.retain(|object| object.key.starts_with(&prefix));
+            objects.retain(|object| object.key.starts_with(&stored_prefix));
+            restore_prefix(&mut objects, &stored_prefix, &prefix);
             Ok(Some((objects, token.map(|token| (prefix, Some(token))))))
         };
         Some(stream::try_unfold(Some((prefix.to_owned(), None)), read_page).boxed())

@@ -1,8 +1,8 @@
 //! The store interface of the layers above.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,8 +17,8 @@ use crate::key::check_key;
 use crate::latency::LatencyEstimator;
 use crate::request::RequestSender;
 use crate::{
-    Backend, ETag, MemoryBackend, Object, Priority, Result, Runtime, StoreError, StoreStatistics,
-    SwapOutcome, TransferSize, WorkContext,
+    Backend, ETag, KeyNamespace, MemoryBackend, Object, Priority, Result, Runtime, StoreError,
+    StoreStatistics, SwapOutcome, TransferSize, WorkContext,
 };
 
 /// Callers derive polling intervals and takeover delays from the medians. A pause or a stall
@@ -40,6 +40,7 @@ const MAX_EXISTENCE_CHECK_AGE: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Store {
     pub(crate) shared: Arc<Shared>,
+    pub(crate) namespace: Arc<OnceLock<Option<KeyNamespace>>>,
 }
 
 pub(crate) struct Shared {
@@ -110,7 +111,7 @@ impl Store {
             budget,
             runtime,
         };
-        Self { shared: Arc::new(shared) }
+        Self { shared: Arc::new(shared), namespace: Arc::default() }
     }
 
     /// Creates an empty store in memory, on the wall clock of `runtime`.
@@ -132,6 +133,7 @@ impl Store {
     /// Reads a whole object, with hedging and retries.
     #[boxed_future]
     pub async fn get(&self, key: &str) -> Result<Object> {
+        let key = &*self.resolve_key(key);
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
         let size = TransferSize::default();
@@ -141,6 +143,7 @@ impl Store {
     /// Reads a whole object with one request.
     #[boxed_future]
     pub async fn get_once(&self, key: &str) -> Result<Object> {
+        let key = &*self.resolve_key(key);
         check_key(key)?;
         let Shared { backend, gets, .. } = &*self.shared;
         let size = TransferSize::default();
@@ -156,6 +159,7 @@ impl Store {
     /// Reads exactly `range`, with hedging and retries. A shorter object is `Damaged`.
     #[boxed_future]
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
+        let key = &*self.resolve_key(key);
         check_key(key)?;
         if range.is_empty() {
             return Ok(Bytes::new());
@@ -172,6 +176,7 @@ impl Store {
     /// A duplicate request may land after this returns, even after a later delete.
     #[boxed_future]
     pub async fn put_immutable(&self, key: &str, bytes: Bytes) -> Result<()> {
+        let key = &*self.resolve_key(key);
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
         puts.send_reliably(key, &(bytes.len() as u64).into(), || backend.put(key, bytes.clone()))
@@ -181,6 +186,7 @@ impl Store {
     /// Writes an object with one request. After an error the put may still take effect.
     #[boxed_future]
     pub async fn put_once(&self, key: &str, bytes: Bytes) -> Result<()> {
+        let key = &*self.resolve_key(key);
         check_key(key)?;
         let Shared { backend, puts, .. } = &*self.shared;
         puts.send_once(key, &(bytes.len() as u64).into(), backend.put(key, bytes)).await
@@ -200,6 +206,7 @@ impl Store {
     /// On a store that ignores `If-Match` for a missing key, a get precedes it.
     #[boxed_future]
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+        let key = &*self.resolve_key(key);
         if let Err(error) = check_key(key) {
             return SwapOutcome::Unknown(error);
         }
@@ -248,6 +255,7 @@ impl Store {
     /// Deletes `keys` in batches, not atomically. A missing key is not an error.
     #[boxed_future]
     pub async fn delete(&self, keys: Vec<String>) -> Result<()> {
+        let keys = Vec::from_iter(keys.into_iter().map(|key| self.resolve_key(&key).into_owned()));
         keys.iter().try_for_each(|key| check_key(key))?;
         let Shared { backend, deletes, .. } = &*self.shared;
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {

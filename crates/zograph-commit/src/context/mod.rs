@@ -46,7 +46,7 @@ pub(crate) const MAX_READ_RETRIES: usize = 2;
 const EXPECTED_WAITER_COUNT: f64 = 400.0;
 
 type CatalogUpdater =
-    Box<dyn Fn(&Arc<Context>, NameEntry) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+    Box<dyn Fn(&Arc<Context>, NameEntry) -> BoxFuture<'static, Result<bytes::Bytes>> + Send + Sync>;
 
 /// What all branches of a node share.
 pub(crate) struct Context {

@@ -3,7 +3,20 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use zograph_store::Runtime;
+use zograph_store::{KeyNamespace, Runtime};
+
+/// The objects that a backup puts or deletes, and that another database would rely on.
+const NAMESPACED_PREFIXES: &[&str] = &[
+    "data/",
+    "intents/",
+    "branch-heads/",
+    "branch-markers/",
+    "name-witnesses/",
+    "unpublished-names/",
+    "access/tokens",
+    "backup/",
+    "backup-attempts/",
+];
 
 /// Distinguishes a database from any other that has had, or will have, the same store URL.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +31,10 @@ pub(super) enum Origin {
     #[default]
     Creation,
     Upgrade,
-    /// Holds the nonce of the source.
+    /// A copy whose first backup had format 2. Holds the nonce of the source.
     Copy([u8; 16]),
+    /// A copy whose keys have its own nonce. Holds the nonce of the source.
+    NamespacedCopy([u8; 16]),
 }
 
 impl DatabaseId {
@@ -33,7 +48,7 @@ impl DatabaseId {
     }
 
     pub(crate) fn generate_for_copy(runtime: &Runtime, source: Self) -> Self {
-        Self { origin: Origin::Copy(source.nonce), ..Self::generate(runtime) }
+        Self { origin: Origin::NamespacedCopy(source.nonce), ..Self::generate(runtime) }
     }
 
     /// Whether the database was created in format 1, which had no IDs.
@@ -43,12 +58,21 @@ impl DatabaseId {
 
     /// Whether the database was created as a copy of another.
     pub fn is_copy(&self) -> bool {
-        matches!(self.origin, Origin::Copy(_))
+        matches!(self.origin, Origin::Copy(_) | Origin::NamespacedCopy(_))
     }
 
     /// Whether the database was created as a copy of `source`.
     pub fn is_copy_of(&self, source: Self) -> bool {
-        self.origin == Origin::Copy(source.nonce)
+        [Origin::Copy(source.nonce), Origin::NamespacedCopy(source.nonce)].contains(&self.origin)
+    }
+
+    /// The namespace of the database's keys. A copy needs one, because all copies of a source have
+    /// the same file IDs.
+    pub fn get_key_namespace(&self) -> Option<KeyNamespace> {
+        matches!(self.origin, Origin::NamespacedCopy(_)).then(|| KeyNamespace {
+            segment: format!("copy-{self}"),
+            prefixes: NAMESPACED_PREFIXES,
+        })
     }
 }
 

@@ -7,7 +7,9 @@ use zograph_store::boxed_future;
 
 use super::HeadTracker;
 use crate::Result;
-use crate::format::{Epoch, Head, NameEntry, NameState, Role};
+use crate::format::{Epoch, Head, NameEntry, NameState, Role, decode_row};
+use crate::name_witness::Witness;
+use crate::operations::Deactivation;
 
 impl HeadTracker {
     /// Records that `epoch` starts on a live branch, whose entry is active already.
@@ -58,9 +60,23 @@ impl HeadTracker {
         self.update_entry(head.sequence, state).await
     }
 
+    /// Updates the entry and its witness.
+    #[boxed_future]
     pub(crate) async fn update_entry(&self, sequence: u64, state: NameState) -> Result<()> {
         self.check_head_integrity()?;
         let (context, name) = (&self.scope.context, self.scope.name().to_string());
-        (context.update_catalog)(context, NameEntry { name, sequence, state }).await
+        let entry = NameEntry { name, sequence, state };
+        let (store, witness) = (self.scope.store(), Witness::new(&entry, None));
+        let update = (context.update_catalog)(context, entry);
+        if state == NameState::Active {
+            return futures::try_join!(update, witness.put_object(store)).map(drop);
+        }
+        let deactivations: Vec<Deactivation> = decode_row("catalog update", &update.await?)?;
+        for Deactivation { replaced_sequence, position } in deactivations {
+            Witness { position: Some(position), ..witness.clone() }.put_object(store).await?;
+            let replaced = Witness { sequence: replaced_sequence, ..witness.clone() };
+            store.delete(vec![replaced.format_key()]).await?;
+        }
+        Ok(())
     }
 }

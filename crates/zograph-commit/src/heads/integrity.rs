@@ -79,7 +79,10 @@ impl HeadTracker {
     pub(crate) fn verify_head(&self, stored: &StoredHead, min_sequence: u64) -> Result<()> {
         self.check_head_integrity()?;
         let (context, actual_id) = (&self.scope.context, stored.head.database_id);
-        let expected_id = *context.identity.database_id.get_or_init(|| actual_id);
+        let expected_id = *context.identity.database_id.get_or_init(|| {
+            context.store.initialize_namespace(|| actual_id.get_key_namespace());
+            actual_id
+        });
         if actual_id != expected_id {
             let error = self.record_damage(&format!(
                 "it belongs to database {actual_id}, and this process opened database {expected_id}"
@@ -118,7 +121,7 @@ impl HeadTracker {
     #[boxed_future]
     pub(crate) async fn find_head_evidence(&self) -> Result<Option<String>> {
         if !self.is_main() && self.scope.context.identity.get_database_id().is_none() {
-            // The markers are at their keys only once the database has been upgraded.
+            // The keys of the markers depend on the ID, and on the upgrade that this read may run.
             read_database_id(&self.scope.context).await?;
         }
         let marker = read_marker(self.scope.store(), self.scope.name());

@@ -61,7 +61,7 @@ pub enum Phase {
 
 /// The next contents of a head or of the tokens. Neither ever repeats, so a delayed process cannot
 /// apply this after a later change.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Replacement {
     pub key: String,
     /// `None` if the object does not exist.

@@ -19,7 +19,7 @@ pub(crate) use jobs::{FirstJob, JobOperation, encode_first_job_key, encode_write
 pub(crate) use maintenance::{
     DELETION_FENCE_KEY, ERASED_POSITION_KEY, MaintenanceOperation, RewriteWriter,
 };
-pub(crate) use names::NameOperation;
+pub(crate) use names::{Deactivation, NameOperation};
 pub(crate) use pins::PinOperation;
 pub(crate) use request::{Attempt, Request, check_length};
 pub use request::{

@@ -52,7 +52,7 @@ pub(super) struct Copier {
     source: Node,
     destination: Store,
     downloads: TransferWindow,
-    uploader: Uploader,
+    pub(super) uploader: Uploader,
     buffer_units: Semaphore,
     max_unit_count: u32,
     listings: Mutex<BTreeMap<OwnerId, Arc<OnceCell<FileStates>>>>,
@@ -230,6 +230,7 @@ impl Copier {
     /// Forgets the claims of a failed attempt.
     pub(super) fn forget_listings(&self) {
         self.listings.lock().clear();
+        self.uploader.forget_uploads();
     }
 }
 

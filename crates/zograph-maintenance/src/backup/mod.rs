@@ -31,8 +31,8 @@ use zograph_commit::maintenance::publication::{
     self, Phase, Replacement, State, hash_content, read_optional_object,
 };
 use zograph_commit::maintenance::{
-    BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE, copy_key_counter, declare_unpublished_name,
-    delete_stale_declarations,
+    BACKUP_JOB_KIND, COPY_PHASE, NameSelection, PUBLICATION_PHASE, copy_key_counter,
+    declare_unpublished_name, delete_stale_declarations,
 };
 use zograph_commit::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
@@ -141,6 +141,7 @@ pub async fn back_up_database(
     destination: Store,
     options: BackupOptions,
 ) -> Result<BackupReport> {
+    let destination = destination.clone_without_namespace();
     let source_id = source.check_database().await?;
     source.check_heads_of_format_1().await?;
     if options.rescan {
@@ -153,12 +154,16 @@ pub async fn back_up_database(
     if !copy_id.is_copy_of(source_id) {
         return Err(create_refusal("holds another database"));
     }
-    let copier = Arc::new(Copier::new(source.clone(), destination.clone(), options.buffer_bytes));
     let node_options =
         NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
+    let destination_node = source.create_node_for_store(destination, node_options);
+    // From here on, no request can change an object that another database there relies on.
+    let destination = destination_node.store().clone();
+    destination.initialize_namespace(|| copy_id.get_key_namespace());
+    let copier = Arc::new(Copier::new(source.clone(), destination.clone(), options.buffer_bytes));
     let backup = Backup {
         source: source.clone(),
-        destination_node: source.create_node_for_store(destination.clone(), node_options),
+        destination_node,
         destination,
         copy_id,
         options,
@@ -212,12 +217,21 @@ impl Backup {
         if self.options.rescan {
             self.repair_state().await?;
         }
-        let state = publication::complete_publication(&self.destination).await?;
+        let state = self.complete_previous_backup().await?;
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
         }
         let copied_position = self.read_copied_position(state).await?;
-        if let Some(source_state) = self.read_source_backup_state().await? {
+        let source_state = self.read_source_backup_state().await?;
+        // The copy gets the source's catalog, and would hide the names that this one lacks.
+        if self.source.is_catalog_outdated(NameSelection::ChangedAfter(copied_position)).await? {
+            if source_state.is_some() {
+                let message = "the head of `main` in the source is older than its other branches";
+                return Err(Error::new(ErrorCode::Damaged, message));
+            }
+            self.source.rebuild_catalog().await?;
+        }
+        if let Some(source_state) = source_state {
             return self.copy_from_backup(state, copied_position, source_state).await;
         }
         let job = self.open_attempt_job().await?;
@@ -326,7 +340,9 @@ impl Backup {
         )?;
         publication::check_state(&self.destination, state).await?;
         let is_unchanged = match state {
-            Some(state) => previous_tokens_hash.is_none_or(|hash| Some(hash) == state.tokens_hash),
+            Some(state) => {
+                repair::are_tokens_of_backup(previous_tokens_hash, state, last_backup.as_ref())
+            }
             None => previous.is_empty() && previous_tokens_hash.is_none(),
         };
         if !is_unchanged {
@@ -361,7 +377,7 @@ impl Backup {
             scanned_names.extend((is_replaced || scans_all).then(|| name.clone()));
         }
 
-        let marker = AttemptMarker::put_marker(&self.destination, state).await?;
+        let first_marker = AttemptMarker::put_marker(&self.destination, state).await?;
         self.copier.forget_listings();
         let start_copy = |name: String| {
             // Nothing can write to a destination before its first backup is complete.
@@ -388,6 +404,13 @@ impl Backup {
             self.copier.copy_retired_names().await?;
         }
         copy_key_counter(self.source.store(), &self.destination).await?;
+        let marker = AttemptMarker::put_marker(&self.destination, state).await?;
+        first_marker.check_before_publication(&self.destination, state).await?;
+        if !self.copier.uploader.are_uploads_stored().await? {
+            // A concurrent backup deletes expired objects after it has published.
+            publication::check_state(&self.destination, state).await?;
+            return Err(create_replaced_error());
+        }
 
         if self.read_tokens_hash().await? != previous_tokens_hash {
             publication::check_state(&self.destination, state).await?;
@@ -401,9 +424,10 @@ impl Backup {
         self.may_have_published.store(true, Relaxed);
         let tokens_hash = tokens_hash.or(previous_tokens_hash);
         let state =
-            publication::publish(&self.destination, state, replacements, tokens_hash).await?;
+            publication::publish(&self.destination, state, replacements.clone(), tokens_hash)
+                .await?;
         self.check_destination_id().await?;
-        marker.check_after_publication(&self.destination, state).await?;
+        marker.check_after_publication(&self.destination, state, replacements).await?;
         // A change of the tokens needs no swap of the state, and keeps them from being replaced.
         if tokens_hash != previous_tokens_hash && self.read_tokens_hash().await? != tokens_hash {
             publication::check_state(&self.destination, Some(state)).await?;
@@ -424,7 +448,21 @@ impl Backup {
     async fn clean_up(&self, published: &Published) -> Result<u64> {
         delete_stale_declarations(&self.destination).await?;
         delete_attempt_markers(&self.destination, published.state).await?;
-        let object_count = self.delete_expired_objects(published).await?;
+        let result = futures::try_join!(
+            self.delete_expired_objects(published),
+            self.destination_node.compact_witnesses()
+        );
+        let object_count = match result {
+            // A later backup, or a collector of the copy, has deleted what these heads reach.
+            Err(error)
+                if error.code == ErrorCode::Damaged
+                    && publication::read_state(&self.destination).await?
+                        != Some(published.state) =>
+            {
+                0
+            }
+            result => result?.0,
+        };
         let (old_hash, bytes) = (published.last_backup_hash, encode_object(&published.state));
         Replacement { key: LAST_BACKUP_KEY.to_owned(), old_hash, bytes }
             .apply(&self.destination)
@@ -447,17 +485,7 @@ impl Backup {
         };
         let counts = stream::iter(published.scanned_names.clone()).map(sweep_branch);
         let counts = counts.buffer_unordered(MAX_CONCURRENT_BRANCHES);
-        match counts.try_fold(0, |sum, count| async move { Ok::<_, Error>(sum + count) }).await {
-            // A later backup, or a collector of the copy, has deleted what these heads reach.
-            Err(error)
-                if error.code == ErrorCode::Damaged
-                    && publication::read_state(&self.destination).await?
-                        != Some(published.state) =>
-            {
-                Ok(0)
-            }
-            result => result,
-        }
+        counts.try_fold(0, |sum, count| async move { Ok::<_, Error>(sum + count) }).await
     }
 
     fn create_report(&self, published: &Published) -> BackupReport {

@@ -2,11 +2,11 @@
 
 use zograph_commit::format::DatabaseId;
 use zograph_commit::maintenance::publication::{
-    self, STATE_KEY, State, hash_content, read_optional_object,
+    self, Phase, STATE_KEY, State, hash_content, read_optional_object,
 };
 use zograph_commit::maintenance::{decode_head_of_any_format, read_marker};
-use zograph_commit::{BranchName, MAIN_BRANCH, Result, register_branch};
-use zograph_store::{Store, StoreError, boxed_future, decode_object};
+use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result, register_branch};
+use zograph_store::{Object, Store, StoreError, boxed_future, decode_object};
 
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
 
@@ -23,7 +23,34 @@ pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) ->
     Ok(())
 }
 
+fn decode_tokens_hash(last_backup: Option<&Object>) -> Option<u128> {
+    decode_object::<State>(LAST_BACKUP_KEY, &last_backup?.bytes).ok()?.tokens_hash
+}
+
+/// Returns whether tokens with `hash` are missing or were written by a backup. A `state` that is still
+/// `Publishing` may not have replaced those of `last_backup`.
+pub(super) fn are_tokens_of_backup(
+    hash: Option<u128>,
+    state: State,
+    last_backup: Option<&Object>,
+) -> bool {
+    let is_publishing = matches!(state.phase, Phase::Publishing { .. });
+    [None, state.tokens_hash].contains(&hash)
+        || (is_publishing && hash == decode_tokens_hash(last_backup))
+}
+
 impl Backup {
+    /// Returns the state that this backup replaces. Only a rescan replaces one that is `Publishing`, if a
+    /// part is lost. Until then the copy stays `damaged`, so no reader sees the heads of two backups.
+    pub(super) async fn complete_previous_backup(&self) -> Result<Option<State>> {
+        match publication::complete_publication(&self.destination).await {
+            Err(error) if error.code == ErrorCode::Damaged && self.options.rescan => {
+                publication::read_state(&self.destination).await
+            }
+            result => result,
+        }
+    }
+
     /// Rewrites the state, unless the heads or the tokens show that the copy has been written to.
     #[boxed_future]
     pub(super) async fn repair_state(&self) -> Result<()> {
@@ -49,8 +76,7 @@ impl Backup {
             read_optional_object(&self.destination, LAST_BACKUP_KEY),
             self.source.read_tokens_object(),
         )?;
-        let last_state = last_backup.and_then(|it| decode_object(LAST_BACKUP_KEY, &it.bytes).ok());
-        let last_hash = last_state.and_then(|state: State| state.tokens_hash);
+        let last_hash = decode_tokens_hash(last_backup.as_ref());
         let source_hash = source_tokens.map(|object| hash_content(&object.bytes));
         if ![None, last_hash, source_hash].contains(&tokens_hash) {
             return Err(create_written_error());

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tokio::time::timeout;
 use zograph_commit::format::NameState;
 use zograph_commit::maintenance::{NameSelection, encode_void_marker};
-use zograph_commit::{Branch, ErrorCode, Result};
+use zograph_commit::{Branch, Result};
 use zograph_store::boxed_future;
 
 use super::{Collector, Roots, format_file_prefix, list_reachable_keys};
@@ -19,9 +19,6 @@ impl Collector {
     /// Returns the active names, and the deleted ones whose last commit is older than their retention.
     #[boxed_future]
     pub(super) async fn list_due_names(&self) -> Result<BTreeSet<String>> {
-        if !self.options.dry_run {
-            self.node.complete_catalog().await?;
-        }
         let default_retention = self.node.resolve_retention(None).await?.period;
         let [mut due_names, mut postponed_names] = [BTreeSet::new(), BTreeSet::new()];
         for entry in self.node.select_names(NameSelection::Unarchived).await? {
@@ -38,17 +35,20 @@ impl Collector {
         Ok(due_names)
     }
 
-    /// Activates the entry of `name` if it hides records of that name.
+    /// Brings the entry of `name`, or the whole catalog and its witnesses, up to date.
     #[boxed_future]
-    pub(super) async fn repair_entry(&self, name: &str) -> Result<()> {
-        let branch = self.node.get_branch(name)?;
-        match self.node.verify_name_entry(&branch).await {
-            Err(error) if error.code == ErrorCode::Damaged && !self.options.dry_run => {
-                let epoch = branch.read_existing_head().await?.head.epoch;
-                branch.activate_name(epoch).await
-            }
-            result => result,
+    pub(super) async fn repair_catalog(&self, name: Option<&str>) -> Result<()> {
+        if self.options.dry_run {
+            return Ok(());
         }
+        if self.node.is_catalog_outdated(NameSelection::Unarchived).await? {
+            self.node.rebuild_catalog().await?;
+        }
+        match name {
+            Some(name) => self.node.repair_name_entry(name).await?,
+            None => self.node.complete_catalog().await?,
+        }
+        self.node.compact_witnesses().await
     }
 
     /// Updates the entry of `branch` if that is deleted.

@@ -208,8 +208,9 @@ impl Collector {
         name: Option<&str>,
         job: Option<&Job>,
     ) -> Result<CollectionReport> {
+        self.repair_catalog(name).await?;
         let names = match name {
-            Some(name) => self.repair_entry(name).await.map(|()| [name.to_owned()].into())?,
+            Some(name) => [name.to_owned()].into(),
             None => self.list_due_names().await?,
         };
         let [deferred_names, frozen_names] = self.read_deferrals(&names).await?;

@@ -224,7 +224,8 @@ async fn backup_that_has_lost_its_tokens_is_not_open() {
     )
     .await
     .unwrap();
-    copy.objects.delete(&[TOKENS_KEY.to_owned()]).await.unwrap();
+    let keys = copy.objects.copy_objects().into_keys().filter(|key| key.ends_with("/tokens"));
+    copy.objects.delete(&Vec::from_iter(keys)).await.unwrap();
     assert_eq!(read_anonymously(&open_service(&copy, 4).await).await, 500);
 }
 

@@ -26,12 +26,12 @@ pub async fn check_storage(session: &Session) {
 }
 
 /// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
-/// apart from the member list and those that it has written itself.
+/// apart from the member list, the witnesses of names and those that it has written itself.
 pub async fn check_collection(session: &Session) {
     let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
     sleep(EXPIRY_DELAY).await;
     let mut old_keys = cluster.store.list_keys();
-    old_keys.remove(MEMBER_LIST_KEY);
+    old_keys.retain(|key| key != MEMBER_LIST_KEY && !key.starts_with("name-witnesses/"));
     let reachable_keys =
         match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
             Ok(Ok(keys)) => keys,

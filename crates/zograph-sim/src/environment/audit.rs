@@ -22,8 +22,14 @@ pub(super) struct Audit {
     pub(super) is_backup: bool,
 }
 
+/// Removes the segment that the keys of a copy have. A simulated store holds only one database.
+fn remove_namespace(key: &str) -> String {
+    Vec::from_iter(key.split('/').filter(|segment| !segment.starts_with("copy-"))).join("/")
+}
+
 impl Audit {
     pub(super) fn record_put(&mut self, key: &str, bytes: &Bytes) -> Result<(), String> {
+        let key = &*remove_namespace(key);
         if BranchName::parse_head_key(key).is_some() {
             return Err(format!("{key} was written without a condition"));
         }
@@ -40,6 +46,7 @@ impl Audit {
     }
 
     pub(super) fn record_deletion(&mut self, key: &str) -> Result<(), String> {
+        let key = &*remove_namespace(key);
         self.deleted_keys.insert(key.to_owned());
         if BranchName::parse_head_key(key).is_some() {
             return Err(format!("{key} was deleted"));
@@ -54,6 +61,7 @@ impl Audit {
         bytes: &Bytes,
         time_ms: u64,
     ) -> Result<(), String> {
+        let key = &*remove_namespace(key);
         let Some(name) = BranchName::parse_head_key(key) else { return Ok(()) };
         let head = Head::decode(key, bytes).map_err(|error| error.to_string())?;
         tracing::debug!(

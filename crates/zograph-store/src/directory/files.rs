@@ -22,8 +22,8 @@ const STAGING_DIRECTORY: &str = "@staging";
 const CLAIMS_DIRECTORY: &str = "@claims";
 /// The objects in this directory are secrets, which only the owner of their files may read.
 const SECRET_PREFIX: &str = "access/";
-/// The parts of a backup's publication, which hold a copy of the tokens.
-const PUBLICATION_PART_PREFIX: &str = "backup/0";
+/// Has the state of a backup, and the parts of its publication, which hold a copy of the tokens.
+const PUBLICATION_PREFIX: &str = "backup/";
 const SECRET_MODE: u32 = 0o600;
 /// Removing the file of a writer that is still alive only makes that write fail.
 const ABANDONED_AGE_MS: u64 = 3_600_000;
@@ -206,7 +206,8 @@ impl Files {
         nonce: u64,
         staged_path: &Path,
     ) -> io::Result<Claim> {
-        let is_secret = key.starts_with(SECRET_PREFIX) || key.starts_with(PUBLICATION_PART_PREFIX);
+        let is_part = key.starts_with(PUBLICATION_PREFIX) && !key.ends_with("/state");
+        let is_secret = key.starts_with(SECRET_PREFIX) || is_part;
         let mode = if is_secret { SECRET_MODE } else { 0o666 };
         let mut file = File::options().write(true).create_new(true).mode(mode).open(staged_path)?;
         file.write_all(content)?;

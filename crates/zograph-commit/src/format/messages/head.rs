@@ -63,7 +63,7 @@ struct CommitterMessage {
 pub struct DatabaseIdMessage {
     #[prost(bytes, tag = "1")]
     nonce: Vec<u8>,
-    #[prost(oneof = "OriginMessage", tags = "2, 3")]
+    #[prost(oneof = "OriginMessage", tags = "2, 3, 4")]
     origin: Option<OriginMessage>,
 }
 
@@ -73,6 +73,8 @@ enum OriginMessage {
     Upgrade(()),
     #[prost(bytes, tag = "3")]
     Copy(Vec<u8>),
+    #[prost(bytes, tag = "4")]
+    NamespacedCopy(Vec<u8>),
 }
 
 #[derive(Message)]
@@ -169,6 +171,9 @@ impl Tagged for DatabaseId {
         let origin = match self.origin {
             Origin::Creation => None,
             Origin::Upgrade => Some(OriginMessage::Upgrade(())),
+            Origin::NamespacedCopy(source_nonce) => {
+                Some(OriginMessage::NamespacedCopy(source_nonce.into()))
+            }
             Origin::Copy(source_nonce) => Some(OriginMessage::Copy(source_nonce.into())),
         };
         DatabaseIdMessage { nonce: self.nonce.into(), origin }
@@ -178,6 +183,9 @@ impl Tagged for DatabaseId {
         let origin = match message.origin {
             None => Origin::Creation,
             Some(OriginMessage::Upgrade(())) => Origin::Upgrade,
+            Some(OriginMessage::NamespacedCopy(source_nonce)) => {
+                Origin::NamespacedCopy(source_nonce.try_into().ok()?)
+            }
             Some(OriginMessage::Copy(source_nonce)) => Origin::Copy(source_nonce.try_into().ok()?),
         };
         Some(Self { nonce: message.nonce.try_into().ok()?, origin })

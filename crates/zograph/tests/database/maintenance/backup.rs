@@ -11,7 +11,7 @@ use zograph::maintenance::{BackupOptions, BackupReport};
 use zograph::{ErrorCode, Result};
 use zograph_commit::TOKENS_KEY;
 use zograph_commit::format::{PinHolder, WriteRecord};
-use zograph_store::{Backend, encode_object};
+use zograph_store::encode_object;
 
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;

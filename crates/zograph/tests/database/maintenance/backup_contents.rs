@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::sleep;
 use zograph::ErrorCode;
-use zograph_store::Backend;
 
 use super::backup::*;
 use super::fixture::{Cluster, Process};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use zograph::ErrorCode;
 use zograph_commit::TOKENS_KEY;
-use zograph_store::{Backend, encode_object};
+use zograph_store::encode_object;
 
 use super::backup::*;
 use super::fixture::{Cluster, Process};
@@ -227,9 +227,8 @@ async fn paused_backup_deletes_no_object_of_a_database_that_replaced_its_destina
     }
 }
 
-/// A known issue: a deletion has no condition, and the restored database has the same keys.
+/// A deletion has no condition, and the restored database has the same file IDs.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "deleted files of the restored database")]
 async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
     for request_count in 1.. {
         let (source, destination) = create_backup_with_expired_objects().await;
@@ -251,9 +250,67 @@ async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
     }
 }
 
-/// A known issue: the snapshot has the marker of the attempt, but not its later objects.
+/// A first backup creates heads, markers and tokens, whose keys are free in the new database too.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a successful backup is damaged")]
+async fn delayed_put_of_a_backup_changes_nothing_in_a_new_database() {
+    let (other, writer) = Cluster::create(2).await;
+    writer.fork("shared", "main").await;
+    other.advance_time(Duration::ZERO).await;
+    for request_count in 3.. {
+        let (source, writer) = Cluster::create(1).await;
+        source.objects.put(TOKENS_KEY, encode_object("first")).await.unwrap();
+        for name in ["shared", "unused"] {
+            writer.fork(name, "main").await;
+        }
+        let destination = source.create_empty_store();
+        let (process, connection) = (source.start_process(), destination.start_process());
+        let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+        if !connection.pause_during(request_count, &mut backup).await {
+            return assert!(request_count > 30);
+        }
+        delete_all_objects(&destination).await;
+        other.copy_objects_to(&destination).await;
+        connection.resume();
+        drop(backup.await);
+        let process = destination.start_process();
+        assert!(process.database.node().read_tokens_object().await.unwrap().0.is_none());
+        process.fork("unused", "main").await;
+        destination.assert_undamaged().await;
+    }
+}
+
+/// The snapshot is taken at any request, and put back a few requests later.
+#[tokio::test(start_paused = true)]
+async fn backup_that_succeeds_despite_a_rollback_of_its_destination_is_complete() {
+    let (original, writer, backup_copy) = create_outdated_backup(1).await;
+    writer.fork("feature", "main").await;
+    original.advance_time(Duration::ZERO).await;
+    let expected = dump_database(&original).await;
+    for lost_request_count in [1, 3, 9] {
+        for request_count in 1.. {
+            let (source, destination) =
+                (original.clone_store().await, backup_copy.clone_store().await);
+            let (process, connection) = (source.start_process(), destination.start_process());
+            let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
+            assert!(connection.pause_during(request_count, &mut backup).await);
+            let snapshot = destination.clone_store().await;
+            if !connection.pause_during(lost_request_count, &mut backup).await {
+                break;
+            }
+            delete_all_objects(&destination).await;
+            snapshot.copy_objects_to(&destination).await;
+            connection.resume();
+            if backup.await.is_err() {
+                run_backup(&process, &connection, RESCAN).await.unwrap();
+            }
+            assert_eq!(dump_database(&destination).await, expected, "request {request_count}");
+            destination.assert_undamaged().await;
+        }
+    }
+}
+
+/// The snapshot has the first marker of the attempt, but not its later objects.
+#[tokio::test(start_paused = true)]
 async fn backup_fails_if_its_destination_is_rolled_back_within_one_attempt() {
     for request_count in 1.. {
         let (source, _writer, destination) = create_outdated_backup(1).await;
@@ -296,10 +353,10 @@ async fn backup_fails_if_its_destination_is_replaced_by_its_own_snapshot() {
         let old_state = read_state().await;
         connection.resume();
         if backup.await.is_err() {
-            // The next backup repairs the copy, unless it has lost the parts of a publication.
+            // The next backup repairs the copy. Lost parts of a publication need a rescan.
             if let Err(error) = run_backup(&process, &connection, Default::default()).await {
-                assert!(error.message.starts_with("object backup/0"), "{error}");
-                continue;
+                assert!(error.message.starts_with("object backup/"), "{error}");
+                run_backup(&process, &connection, RESCAN).await.unwrap();
             }
         } else if read_state().await == old_state {
             unnoticed_counts.push(request_count);
@@ -371,9 +428,7 @@ async fn status_call_does_not_detach_a_copy_whose_lost_state_was_repaired() {
     try_backup(&source, &destination).await.unwrap();
 }
 
-/// A known issue: every backup first completes the publication, which needs all of its parts.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rescan has failed")]
 async fn rescan_repairs_a_killed_backup_that_has_lost_its_parts() {
     let (source, _writer, destination) = create_outdated_backup(1).await;
     let (process, connection) = (source.start_process(), destination.start_process());
@@ -385,4 +440,6 @@ async fn rescan_repairs_a_killed_backup_that_has_lost_its_parts() {
     destination.objects.delete(&Vec::from_iter(destination.list_keys("backup/0"))).await.unwrap();
     let result = run_backup(&source.start_process(), &destination.start_process(), RESCAN).await;
     result.expect("the rescan has failed");
+    assert_eq!(dump_database(&destination).await, dump_database(&source).await);
+    destination.assert_undamaged().await;
 }

@@ -3,7 +3,7 @@
 use serde_json::json;
 use zograph::ErrorCode;
 use zograph_commit::TOKENS_KEY;
-use zograph_store::{Backend, encode_object};
+use zograph_store::encode_object;
 
 use super::backup::*;
 use super::fixture::Cluster;

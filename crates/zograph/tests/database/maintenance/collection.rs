@@ -9,7 +9,6 @@ use zograph::ErrorCode;
 use zograph::load::{Input, LoadContent, LoadOptions, LoadRequest, Source};
 use zograph::maintenance::CollectResponse;
 use zograph_commit::format::{Epoch, Segment};
-use zograph_store::Backend;
 use zograph_table::{FileKind, FileNamer, KeyRange};
 
 use super::fixture::{Cluster, DAY, EIGHT_DAYS, Process};

@@ -1,6 +1,6 @@
 //! Processes on one store, each with a connection that a test can stop at any request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use zograph::maintenance::{CollectResponse, CompactResponse, VerifyResponse};
 use zograph::{Database, ErrorCode, NodeOptions, Result, Runtime, Store};
 use zograph_commit::Branch;
+use zograph_commit::format::DatabaseId;
 use zograph_store::{
-    Backend, ETag, Host, ListPage, MemoryBackend, Object, SeededHost, StoreError, SwapOutcome,
-    TransferProgress,
+    Backend, ETag, Host, KeyNamespace, ListPage, MemoryBackend, Object, SeededHost, StoreError,
+    SwapOutcome, TransferProgress, decode_object,
 };
 
 use crate::harness::{Harness, assert_error, parse};
@@ -53,7 +54,41 @@ struct Connection {
 
 pub(super) struct Cluster {
     host: Arc<SeededHost>,
-    pub(super) objects: Arc<MemoryBackend>,
+    pub(super) objects: Objects,
+}
+
+/// The objects of a store, by their keys within the namespace of its database.
+pub(super) struct Objects(Arc<MemoryBackend>);
+
+impl Objects {
+    fn find_namespace(&self) -> Option<KeyNamespace> {
+        let marker = self.0.get("branch-names/main").now_or_never()?.ok()?;
+        decode_object::<DatabaseId>("", &marker.bytes).ok()?.get_key_namespace()
+    }
+
+    fn resolve_key(&self, key: &str) -> String {
+        let namespace = self.find_namespace().filter(|_| !key.contains("/copy-"));
+        namespace.map_or(key.to_owned(), |namespace| namespace.resolve_key(key).into_owned())
+    }
+
+    pub(super) async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        self.0.get(&self.resolve_key(key)).await
+    }
+
+    pub(super) async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.put(&self.resolve_key(key), bytes).await
+    }
+
+    pub(super) async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        self.0.delete(&Vec::from_iter(keys.iter().map(|key| self.resolve_key(key)))).await
+    }
+
+    pub(super) fn copy_objects(&self) -> BTreeMap<String, Object> {
+        let objects = self.0.copy_objects();
+        let Some(namespace) = self.find_namespace() else { return objects };
+        let segment = format!("{}/", namespace.segment);
+        objects.into_iter().map(|(key, object)| (key.replace(&segment, ""), object)).collect()
+    }
 }
 
 #[derive(Clone)]
@@ -187,7 +222,7 @@ impl Cluster {
         // As on S3, modification times are whole seconds.
         let objects =
             Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000));
-        Self { host, objects }
+        Self { host, objects: Objects(objects) }
     }
 
     /// Returns a second store, with no object.
@@ -197,8 +232,8 @@ impl Cluster {
 
     /// Writes every object over those of `destination`, as a tool that deletes nothing would.
     pub(super) async fn copy_objects_to(&self, destination: &Self) {
-        for (key, object) in self.objects.copy_objects() {
-            destination.objects.put(&key, object.bytes).await.unwrap();
+        for (key, object) in self.objects.0.copy_objects() {
+            destination.objects.0.put(&key, object.bytes).await.unwrap();
         }
     }
 
@@ -218,7 +253,7 @@ impl Cluster {
     fn connect(&self, clock_offset: Duration) -> (Store, Arc<Connection>) {
         let connection = Arc::new(Connection {
             host: self.host.clone(),
-            objects: self.objects.clone(),
+            objects: self.objects.0.clone(),
             clock_offset,
             request_budget: watch::Sender::new(u64::MAX),
             failing_key_part: Mutex::default(),
@@ -281,7 +316,7 @@ impl Cluster {
                     .unwrap(),
             );
         }
-        let stored = self.list_keys("");
+        let stored = &self.list_keys("") - &self.list_keys("name-witnesses/");
         assert_eq!(&stored - &reachable, BTreeSet::new(), "objects are left over");
         assert_eq!(&reachable - &stored, BTreeSet::new(), "objects are missing");
         self.assert_undamaged().await;

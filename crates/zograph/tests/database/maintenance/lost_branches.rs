@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde_json::json;
 use zograph::ErrorCode;
-use zograph_store::Backend;
 
 use super::backup::{run_backup, try_backup};
 use super::fixture::{Cluster, EIGHT_DAYS};

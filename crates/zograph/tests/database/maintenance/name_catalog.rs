@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::sleep;
-use zograph_store::Backend;
 
 use super::backup::{dump_database, merge, run_backup, try_backup};
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
@@ -174,4 +173,90 @@ async fn a_name_that_a_restored_main_lacks_is_reported_and_entered_by_its_collec
     process.database.collect_garbage(parse(json!({"branch": "agent"}))).await.unwrap();
     assert_eq!(list_names(&cluster).await, ["agent", "main", "source"]);
     cluster.assert_undamaged().await;
+}
+
+/// Returns a database whose `main` lacks `name`, and a backup of the restored state. The catalog has
+/// `old` as deleted. If `is_deleted`, only `source` has the row that `name` has committed.
+async fn restore_main_before_fork(name: &str, is_deleted: bool) -> (Cluster, Cluster) {
+    let (cluster, writer) = Cluster::create(1).await;
+    run_agent(&writer, "old").await;
+    writer.fork("source", "main").await;
+    let copy = cluster.create_empty_store();
+    cluster.advance_time(Duration::ZERO).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    cluster.advance_time(Duration::ZERO).await;
+    let head = cluster.objects.get("heads/main").await.unwrap().bytes;
+    writer.fork(name, "source").await;
+    writer.commit_fragment(name, json!([upsert_file("hidden", 1)])).await;
+    if is_deleted {
+        merge(&writer, "source", name).await;
+        writer.delete_branch(name).await;
+        cluster.advance_time(Duration::ZERO).await;
+        // The compaction below leaves only the witness of this name.
+        writer.fork("last", "source").await;
+        writer.delete_branch("last").await;
+    }
+    cluster.advance_time(Duration::ZERO).await;
+    writer.database.node().compact_witnesses().await.unwrap();
+    cluster.objects.put("heads/main", head).await.unwrap();
+    // Later updates of the catalog must not hide the loss.
+    run_agent(&cluster.start_process(), "later").await;
+    cluster.advance_time(Duration::ZERO).await;
+    (cluster, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn listings_have_the_branches_that_a_restored_main_lacks() {
+    for name in ["old", "new"] {
+        let (cluster, _) = restore_main_before_fork(name, false).await;
+        assert_eq!(list_names(&cluster).await, ["main", name, "source"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_and_collections_enter_the_names_that_a_restored_main_lacks() {
+    for (name, is_deleted) in [("old", false), ("new", false), ("old", true), ("new", true)] {
+        let (cluster, copy) = restore_main_before_fork(name, is_deleted).await;
+        let collected = cluster.clone_store().await;
+        collected.start_process().collect_all().await;
+        try_backup(&cluster, &copy).await.unwrap();
+        let mut versions = Vec::new();
+        for store in [&cluster, &copy, &collected] {
+            store.assert_undamaged().await;
+            let stored = store.start_process().get_branch(name).read_head().await.unwrap();
+            versions.push(stored.unwrap().head.state.version);
+        }
+        assert_eq!(versions, [versions[0]; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_main_is_restored_lists_its_later_branches_and_is_not_copied() {
+    let (cluster, writer) = Cluster::create(1).await;
+    let copy = cluster.create_empty_store();
+    try_backup(&cluster, &copy).await.unwrap();
+    let head = copy.objects.get("heads/main").await.unwrap().bytes;
+    writer.fork("agent", "main").await;
+    try_backup(&cluster, &copy).await.unwrap();
+    copy.objects.put("heads/main", head).await.unwrap();
+    assert_eq!(list_names(&copy).await, ["agent", "main"]);
+    let result = try_backup(&copy, &cluster.create_empty_store()).await;
+    assert_error(result, zograph::ErrorCode::Damaged, "older than its other branches");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_leaves_a_witness_for_each_branch_and_one_for_all_deleted_names() {
+    let (cluster, writer) = Cluster::create(1).await;
+    for name in ["first", "second", "third"] {
+        run_agent(&writer, name).await;
+    }
+    writer.fork("live", "main").await;
+    cluster.advance_time(Duration::ZERO).await;
+    assert_eq!(cluster.list_keys("name-witnesses/active/").len(), 1);
+    writer.collect_all().await;
+    let keys = Vec::from_iter(cluster.list_keys("name-witnesses/"));
+    assert_eq!(keys.len(), 2);
+    cluster.objects.delete(&keys).await.unwrap();
+    writer.collect_all().await;
+    assert_eq!(cluster.list_keys("name-witnesses/").len(), 2);
 }

@@ -6,7 +6,6 @@ use serde_json::json;
 use tokio::time::timeout;
 use zograph::ErrorCode;
 use zograph_commit::format::{Head, PinHolder};
-use zograph_store::Backend;
 
 use super::backup::*;
 use super::fixture::{Cluster, EIGHT_DAYS, Process};

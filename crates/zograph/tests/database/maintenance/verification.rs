@@ -8,7 +8,6 @@ use serde_json::json;
 use zograph::{NodeOptions, Result};
 use zograph_commit::{Evaluator, Node, Transaction, Write};
 use zograph_graph::{Direction, Schema};
-use zograph_store::Backend;
 use zograph_table::KeyRange;
 
 use super::fixture::{Cluster, Process};
@@ -72,7 +71,10 @@ async fn every_damaged_or_missing_object_is_named() {
     cluster.assert_stored_equals_reachable().await;
     let response = writer.verify_all().await;
     assert_eq!((response.branch_count, response.commit_count, response.row_count), (2, 6, 6));
-    for (key, object) in cluster.objects.copy_objects() {
+    let mut objects = cluster.objects.copy_objects();
+    // Nothing reads the body of a witness, and a collection writes a missing one again.
+    objects.retain(|key, _| !key.starts_with("name-witnesses/"));
+    for (key, object) in objects {
         let mut bytes = object.bytes.to_vec();
         bytes[object.bytes.len() / 2] ^= 1;
         cluster.objects.put(&key, bytes.into()).await.unwrap();

@@ -4,7 +4,10 @@
 //! invariant: a name with a record has an entry, and an entry that is not active has the position of
 //! the name's head, which is not live. See `journal/name-catalog.md`.
 
+mod repair;
+
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, ScanOptions};
 
@@ -13,6 +16,7 @@ use crate::operations::{NameOperation, Request};
 use crate::{Branch, BranchName, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
 const MAX_ENTRIES_PER_REQUEST: usize = 1000;
+const MAX_CONCURRENT_NAMES: usize = 256;
 
 /// Chooses entries of the catalog.
 #[derive(Clone, Copy)]
@@ -30,11 +34,18 @@ impl Snapshot {
         Ok(self.get_row::<()>(NAME_TREE, &CATALOG_COMPLETION_KEY).await?.is_some())
     }
 
+    async fn find_name_entry(&self, name: &str) -> Result<Option<NameEntry>> {
+        let keys = Section::ALL.map(|it| BranchName::format_key(it.get_key_prefix(), name));
+        let reads = keys.iter().map(|key| self.get_row::<NameEntry>(NAME_TREE, key.as_bytes()));
+        Ok(try_join_all(reads).await?.into_iter().flatten().next())
+    }
+
+    /// Returns each entry after the position of the record that has written it.
     async fn scan_name_entries(
         &self,
         section: Section,
         selection: NameSelection<'_>,
-    ) -> Result<Vec<NameEntry>> {
+    ) -> Result<Vec<(u64, NameEntry)>> {
         let prefix = section.get_key_prefix();
         let (mut keys, mut options) =
             (KeyRange::with_prefix(prefix.as_bytes()), ScanOptions::default());
@@ -50,8 +61,8 @@ impl Snapshot {
         }
         let limit = options.limit_hint.unwrap_or(usize::MAX);
         let rows = self.scan(NAME_TREE, keys, options).collect_entries(limit, usize::MAX).await?;
-        let values = rows.into_iter().filter_map(|row| row.value);
-        values.map(|value| Ok(decode_row("catalog of names", &value)?)).collect()
+        let values = rows.into_iter().filter_map(|row| Some((row.version, row.value?)));
+        values.map(|(position, it)| Ok((position, decode_row("catalog of names", &it)?))).collect()
     }
 }
 
@@ -67,7 +78,7 @@ impl Node {
                 return Ok(None);
             }
             let scans = Section::ALL.map(|section| snapshot.scan_name_entries(section, selection));
-            Ok(Some(try_join_all(scans).await?.concat()))
+            Ok(Some(try_join_all(scans).await?.into_iter().flatten().map(|(_, it)| it).collect()))
         };
         match self.get_branch(MAIN_BRANCH)?.read_system_trees(read_entries).await {
             Err(error) if error.code == ErrorCode::NotFound => {
@@ -78,15 +89,15 @@ impl Node {
     }
 
     /// Like [`read_catalog`](Self::read_catalog), with `main`, and in the order of listings. Without a
-    /// complete catalog, every stored name counts as active.
+    /// complete and current catalog, every stored name counts as active.
     #[boxed_future]
     pub async fn select_names<'a>(
         &'a self,
         selection: NameSelection<'a>,
     ) -> Result<Vec<NameEntry>> {
         let mut entries = match self.read_catalog(selection).await? {
-            Some(entries) => entries,
-            None => self.create_initial_entries().await?,
+            Some(entries) if !self.has_lost_updates(selection, &entries).await? => entries,
+            _ => self.create_initial_entries().await?,
         };
         entries.push(NameEntry {
             name: MAIN_BRANCH.to_owned(),
@@ -110,8 +121,8 @@ impl Node {
         Ok(names.map(|name| NameEntry { name, sequence: 0, state: NameState::Active }).collect())
     }
 
-    /// Enters the names from before the upgrade to format 3, unless that has been done. Any name
-    /// that the listing misses is newer, and has entered by itself.
+    /// Enters the stored names if the catalog is incomplete, as it is after the upgrade to format 3. Any
+    /// name that the listing misses is newer, and has entered by itself.
     #[boxed_future]
     pub async fn complete_catalog(&self) -> Result<()> {
         let main = self.get_branch(MAIN_BRANCH)?;
@@ -120,33 +131,50 @@ impl Node {
         }
         for entries in self.create_initial_entries().await?.chunks(MAX_ENTRIES_PER_REQUEST) {
             main.submit(Request::Names(NameOperation::Update(entries.to_vec()))).await?;
+            let repair_entry = |index: usize| self.repair_name_entry(&entries[index].name);
+            let repairs = stream::iter(0..entries.len()).map(repair_entry);
+            repairs.buffer_unordered(MAX_CONCURRENT_NAMES).try_collect::<()>().await?;
         }
         main.submit(Request::Names(NameOperation::Complete)).await.map(drop)
     }
 
-    /// Fails with `Damaged` if the catalog hides records of `branch`, as it does after `main` alone
-    /// has been restored to an earlier state.
+    /// Returns whether the catalog hides records of `name`, as it can after `main` alone has been
+    /// restored to an earlier state.
     #[boxed_future]
-    pub async fn verify_name_entry(&self, branch: &Branch) -> Result<()> {
-        let name = branch.name().as_str();
-        let position = branch.read_head().await?.map_or(0, |stored| stored.head.state.position);
+    async fn has_hidden_records(&self, name: &str) -> Result<bool> {
+        let stored = self.get_branch(name)?.read_head().await?;
+        let position = stored.map_or(0, |stored| stored.head.state.position);
+        if name == MAIN_BRANCH || position == 0 {
+            return Ok(false);
+        }
         let check_entry = |snapshot: Snapshot| async move {
-            let keys = Section::ALL.map(|it| BranchName::format_key(it.get_key_prefix(), name));
-            let reads =
-                keys.iter().map(|key| snapshot.get_row::<NameEntry>(NAME_TREE, key.as_bytes()));
-            Ok(match try_join_all(reads).await?.into_iter().flatten().next().map(|it| it.state) {
-                Some(NameState::Active) => true,
+            Ok(match snapshot.find_name_entry(name).await?.map(|entry| entry.state) {
+                Some(NameState::Active) => false,
                 Some(
                     NameState::Deleted { position: end, .. }
                     | NameState::Archived { position: end },
-                ) => end >= position,
-                None => !snapshot.has_complete_catalog().await?,
+                ) => end < position,
+                None => snapshot.has_complete_catalog().await?,
             })
         };
-        if name == MAIN_BRANCH
-            || position == 0
-            || self.get_branch(MAIN_BRANCH)?.read_system_trees(check_entry).await?
-        {
+        self.get_branch(MAIN_BRANCH)?.read_system_trees(check_entry).await
+    }
+
+    /// Activates the entry of `name` if it hides records of that name.
+    #[boxed_future]
+    pub async fn repair_name_entry(&self, name: &str) -> Result<()> {
+        if !self.has_hidden_records(name).await? {
+            return Ok(());
+        }
+        let branch = self.get_branch(name)?;
+        let epoch = branch.read_existing_head().await?.head.epoch;
+        branch.0.heads.update_entry(epoch.sequence, NameState::Active).await
+    }
+
+    /// Fails with `Damaged` if the catalog hides records of `branch`.
+    #[boxed_future]
+    pub async fn verify_name_entry(&self, branch: &Branch) -> Result<()> {
+        if !self.has_hidden_records(branch.name().as_str()).await? {
             return Ok(());
         }
         let reason = "the catalog of names lacks its latest state; a `gc` of this branch enters it";

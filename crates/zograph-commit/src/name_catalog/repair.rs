@@ -1,0 +1,147 @@
+//! Compares the catalog with its witnesses, and fills it again after `main` has been restored.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use zograph_store::{Store, boxed_future};
+
+use super::{MAX_CONCURRENT_NAMES, NameSelection};
+use crate::format::{NameEntry, NameState, Section};
+use crate::name::LIST_PAGE_SIZE;
+use crate::name_witness::{
+    ACTIVATION_PREFIX, DEACTIVATION_PREFIX, WITNESS_PREFIX, Witness, format_activation_bound,
+    format_deactivation_bound,
+};
+use crate::operations::{NameOperation, Request};
+use crate::{MAIN_BRANCH, Node, Result, Snapshot};
+
+const ALL_ACTIVE_NAMES: NameSelection<'_> =
+    NameSelection::Active { after: None, limit: usize::MAX };
+
+/// Lists the witnesses under `prefix` whose keys are between `start_after` and `end`.
+#[boxed_future]
+async fn list_witnesses(
+    store: &Store,
+    prefix: &str,
+    mut start_after: Option<String>,
+    end: Option<String>,
+) -> Result<Vec<Witness>> {
+    let is_in_range = |key: &String| end.as_ref().is_none_or(|end| key < end);
+    let limit = if end.is_some() { LIST_PAGE_SIZE } else { usize::MAX };
+    let mut witnesses = Vec::new();
+    loop {
+        let page = store.list_page(prefix, start_after.as_deref(), limit).await?;
+        let keys = page.iter().map(|object| &object.key).filter(|key| is_in_range(key));
+        witnesses.extend(keys.filter_map(|key| Witness::parse_key(key)));
+        start_after = page.get(limit - 1).map(|object| object.key.clone()).filter(is_in_range);
+        if start_after.is_none() {
+            return Ok(witnesses);
+        }
+    }
+}
+
+impl Snapshot {
+    /// Returns the sequence in the entry of each of `witnesses`.
+    #[boxed_future]
+    async fn read_entry_sequences(&self, witnesses: &[Witness]) -> Result<Vec<Option<u64>>> {
+        let read_entry = |index: usize| self.find_name_entry(&witnesses[index].name);
+        let entries = stream::iter(0..witnesses.len()).map(read_entry);
+        entries.buffered(MAX_CONCURRENT_NAMES).map_ok(|it| Some(it?.sequence)).try_collect().await
+    }
+}
+
+impl Node {
+    /// Returns whether a witness shows that the catalog has lost an update, which `entries`, the result
+    /// of `selection`, may therefore lack. Its cost follows the selected names.
+    #[boxed_future]
+    pub(super) async fn has_lost_updates<'a>(
+        &'a self,
+        selection: NameSelection<'a>,
+        entries: &'a [NameEntry],
+    ) -> Result<bool> {
+        let (start_after, end, min_position) = match selection {
+            NameSelection::Active { after, limit } => {
+                let last = entries.last().filter(|_| entries.len() >= limit);
+                let end = last.map(|entry| format_activation_bound(&entry.name));
+                (after.map(format_activation_bound), end, None)
+            }
+            NameSelection::Unarchived => (None, None, Some(0)),
+            NameSelection::ChangedAfter(position) => (None, None, Some(position)),
+        };
+        let store = self.store();
+        let mut witnesses = list_witnesses(store, ACTIVATION_PREFIX, start_after, end).await?;
+        if let Some(position) = min_position {
+            let start_after = Some(format_deactivation_bound(position));
+            witnesses.extend(list_witnesses(store, DEACTIVATION_PREFIX, start_after, None).await?);
+        }
+        let known = BTreeSet::from_iter(entries.iter().map(|it| (it.name.as_str(), it.sequence)));
+        witnesses.retain(|witness| !known.contains(&(witness.name.as_str(), witness.sequence)));
+        if witnesses.is_empty() {
+            return Ok(false);
+        }
+        // This read follows the listing, so it has the entry of every listed deactivation.
+        let witnesses = &witnesses;
+        let read_sequences = |it: Snapshot| async move { it.read_entry_sequences(witnesses).await };
+        let sequences = self.get_branch(MAIN_BRANCH)?.read_system_trees(read_sequences).await?;
+        let check_witness = |(index, sequence): (usize, Option<u64>)| async move {
+            let witness: &Witness = &witnesses[index];
+            if sequence >= Some(witness.sequence) {
+                return Ok(false);
+            }
+            Ok(witness.position.is_some() || self.has_hidden_records(&witness.name).await?)
+        };
+        let checks = stream::iter(sequences.into_iter().enumerate()).map(check_witness);
+        checks.buffer_unordered(MAX_CONCURRENT_NAMES).try_any(std::future::ready).await
+    }
+
+    /// Returns whether the catalog counts as complete, but has lost an update that `selection` needs.
+    #[boxed_future]
+    pub async fn is_catalog_outdated<'a>(&'a self, selection: NameSelection<'a>) -> Result<bool> {
+        match self.read_catalog(selection).await? {
+            Some(entries) => self.has_lost_updates(selection, &entries).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Enters every stored name again. Until that has ended, other operations list the store.
+    #[boxed_future]
+    pub async fn rebuild_catalog(&self) -> Result<()> {
+        tracing::warn!("`main` was restored to an earlier state; rebuilding the catalog of names");
+        let witnesses = list_witnesses(self.store(), DEACTIVATION_PREFIX, None, None).await?;
+        self.get_branch(MAIN_BRANCH)?.submit(Request::Names(NameOperation::Invalidate)).await?;
+        // The new entries are active, so they do not satisfy these.
+        self.store().delete(witnesses.iter().map(Witness::format_key).collect()).await?;
+        self.complete_catalog().await
+    }
+
+    /// Leaves one witness for each active name, and one for the last deactivation. A state of `main` that
+    /// lacks an earlier update lacks that one too. Witnesses that the catalog does not satisfy stay.
+    #[boxed_future]
+    pub async fn compact_witnesses(&self) -> Result<()> {
+        let store = self.store();
+        let stored = &BTreeSet::from_iter(list_witnesses(store, WITNESS_PREFIX, None, None).await?);
+        let last_position = stored.iter().filter_map(|it| it.position).max().unwrap_or(0);
+        let compare_witnesses = |snapshot: Snapshot| async move {
+            let selection = NameSelection::ChangedAfter(last_position.saturating_sub(1));
+            let (active, deleted, archived) = futures::try_join!(
+                snapshot.scan_name_entries(Section::Active, ALL_ACTIVE_NAMES),
+                snapshot.scan_name_entries(Section::Deleted, selection),
+                snapshot.scan_name_entries(Section::Archived, selection),
+            )?;
+            let last = deleted.iter().chain(&archived).max_by_key(|(position, _)| position);
+            let create_witness = |(position, entry): &(u64, NameEntry)| {
+                Witness::new(entry, (entry.state != NameState::Active).then_some(*position))
+            };
+            let required = BTreeSet::from_iter(active.iter().chain(last).map(create_witness));
+            let others = Vec::from_iter(stored - &required);
+            let sequences = snapshot.read_entry_sequences(&others).await?;
+            let redundant = others.iter().zip(sequences).filter(|(it, n)| *n >= Some(it.sequence));
+            Ok((&required - stored, Vec::from_iter(redundant.map(|(it, _)| it.format_key()))))
+        };
+        let (missing, redundant_keys) =
+            self.get_branch(MAIN_BRANCH)?.read_system_trees(compare_witnesses).await?;
+        let puts = stream::iter(missing).map(|it| async move { it.put_object(store).await });
+        puts.buffer_unordered(MAX_CONCURRENT_NAMES).try_collect::<()>().await?;
+        Ok(store.delete(redundant_keys).await?)
+    }
+}

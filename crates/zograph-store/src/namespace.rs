@@ -1,0 +1,60 @@
+//! Gives the keys of one database a segment that no other database at the same URL has.
+//!
+//! Puts and deletions have no condition that names a database, so only distinct keys keep a delayed
+//! request from changing the database that has replaced its own.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use crate::{ObjectInfo, Store};
+
+/// Stores each key `DIRECTORY/REST` that has one of `prefixes` as `DIRECTORY/SEGMENT/REST`.
+#[derive(Clone, Debug)]
+pub struct KeyNamespace {
+    /// The inserted segment.
+    pub segment: String,
+    /// The prefixes of the affected keys. Each includes the first `/`.
+    pub prefixes: &'static [&'static str],
+}
+
+impl KeyNamespace {
+    /// Returns the stored form of `key`, which may also be the prefix of a listing.
+    pub fn resolve_key<'a>(&self, key: &'a str) -> Cow<'a, str> {
+        match key.split_once('/') {
+            Some((directory, rest)) if self.prefixes.iter().any(|it| key.starts_with(it)) => {
+                format!("{directory}/{}/{rest}", self.segment).into()
+            }
+            _ => key.into(),
+        }
+    }
+}
+
+impl Store {
+    /// Returns a handle that has the same connections, and no namespace yet.
+    #[must_use]
+    pub fn clone_without_namespace(&self) -> Self {
+        Self { shared: self.shared.clone(), namespace: Arc::default() }
+    }
+
+    /// Sets the namespace of this handle and its clones, unless an earlier call has done so.
+    pub fn initialize_namespace(&self, create_namespace: impl FnOnce() -> Option<KeyNamespace>) {
+        self.namespace.get_or_init(create_namespace);
+    }
+
+    /// Returns the key under which the backend has `key`.
+    pub fn resolve_key<'a>(&self, key: &'a str) -> Cow<'a, str> {
+        match self.namespace.get() {
+            Some(Some(namespace)) => namespace.resolve_key(key),
+            _ => key.into(),
+        }
+    }
+}
+
+/// Replaces `stored_prefix`, with which every key of `objects` starts, by `prefix`.
+pub(crate) fn restore_prefix(objects: &mut [ObjectInfo], stored_prefix: &str, prefix: &str) {
+    if stored_prefix != prefix {
+        for object in objects.iter_mut().filter(|it| it.key.starts_with(stored_prefix)) {
+            object.key.replace_range(..stored_prefix.len(), prefix);
+        }
+    }
+}

@@ -76,8 +76,4 @@ and forks failed. The fork now names the rows that it needs.
 - A new branch's committer lists its inbox 14 times before it gives up the role. A creation could instead be the first head itself, with a vacant role.
 - A merge still loads its source on the server that receives it, and replays the log for its base. An adopting merge could use the source's fork point, and
   the base of a fork could be read from the fork's own first version.
-- **A pin keeps a whole state for one shared file.** A fork that merges `main` after each of 10 compactions retains 11 copies. The row that lists a pin's shared files is the mechanism to
-  fix that: when the policy no longer needs a pin's version, the collector replaces the pin by one that lists only the files which the holder reaches,
-  and protects no position. A holder never starts to reach another file under an old pin, so the list only shrinks. The difficulty is chains: the listed files can belong to
-  the source's own source, so they must count as foreign files that the source reaches, with the pinned version. Extend the model to three branches first.
-  That alone is not enough while a merge that copies rows leaves the fork on the old runs of each tree.
+- A pin kept a whole state for one shared file. [pin-narrowing.md](pin-narrowing.md) has the fix.

@@ -185,7 +185,12 @@ impl Compaction {
             .try_collect::<()>()
             .await?;
         job.branch().erase_expired_results(job, &worker.snapshot).await?;
-        Ok(worker.report.into_inner())
+        let report = worker.report.into_inner();
+        if report.unit_count > 0 {
+            // A pin keeps the checkpoint before it, which would otherwise still have the replaced runs.
+            job.branch().checkpoint().await?;
+        }
+        Ok(report)
     }
 }
 

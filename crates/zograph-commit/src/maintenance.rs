@@ -2,13 +2,14 @@
 //!
 //! They bypass checks that ordinary requests get, so each caller must argue for its own safety.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use zograph_store::{ETag, Store, StoreError, boxed_future};
-use zograph_table::Run;
+use zograph_table::{FileId, Run};
 
 pub use crate::context::REQUEST_TIMEOUT;
 pub use crate::format::legacy::{encode_void_marker, needs_upgrade};
@@ -25,9 +26,9 @@ pub use crate::retired_names::{declare_unpublished_name, list_retired_names};
 use crate::format::legacy::HeadObject;
 use crate::format::{Head, StoredHead};
 use crate::identity::publication::Completion;
-use crate::operations::{JobOperation, Request};
+use crate::operations::{JobOperation, PinOperation, Request};
 use crate::retired_names::{format_lost_head_key, list_lost_owners};
-use crate::{Branch, Node, NodeOptions, Result, Snapshot};
+use crate::{Branch, Node, NodeOptions, Pin, Result, Snapshot};
 
 /// Decodes the head object `key`, which an earlier release may have written.
 pub fn decode_head_of_any_format(key: &str, bytes: &[u8]) -> Result<Head, StoreError> {
@@ -95,6 +96,13 @@ impl Branch {
         self.submit(Request::Status { write_id: write_id.to_owned(), cancel: false })
             .await
             .map(drop)
+    }
+
+    /// Makes `pin`, which a branch holds, protect only `files`. It does nothing if the pin has changed.
+    pub async fn narrow_pin(&self, pin: &Pin, files: &BTreeSet<FileId>) -> Result<()> {
+        assert!(pin.to_narrowed().is_narrowed(), "no branch holds the pin {:?}", pin.id);
+        let operation = PinOperation::Narrow(pin.clone(), files.iter().copied().collect());
+        self.submit(Request::Pin(operation)).await.map(drop)
     }
 
     /// Deletes rows of the job tree.

@@ -93,6 +93,9 @@ pub enum PinHolder {
     Tag { write_id: String },
     /// Another branch, whose commit `write_id` refers to the pinned files.
     Branch { name: String, write_id: String },
+    /// Like `Branch`, once a collector has *narrowed* the pin: it protects only the files that it
+    /// lists, and keeps no version readable.
+    BranchFiles { name: String, write_id: String },
 }
 
 /// Keeps one version readable, with the exact files that it had at `position`.
@@ -109,6 +112,23 @@ pub struct Pin {
     /// Unix time on the store's clock.
     pub expires_at_ms: Option<u64>,
     pub holder: PinHolder,
+}
+
+impl Pin {
+    /// Whether the holder is [`PinHolder::BranchFiles`].
+    pub fn is_narrowed(&self) -> bool {
+        matches!(self.holder, PinHolder::BranchFiles { .. })
+    }
+
+    /// This pin after it has been narrowed. Only the pin of a branch changes.
+    #[must_use]
+    pub fn to_narrowed(&self) -> Self {
+        let holder = match self.holder.clone() {
+            PinHolder::Branch { name, write_id } => PinHolder::BranchFiles { name, write_id },
+            holder => holder,
+        };
+        Self { holder, ..self.clone() }
+    }
 }
 
 impl ChangeRecord {

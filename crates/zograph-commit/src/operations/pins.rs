@@ -18,6 +18,8 @@ pub(crate) enum PinOperation {
     Renew(Pin),
     /// Removes the pin only if it is unchanged, so that a concurrent renewal wins over expiry.
     Release(Pin),
+    /// Makes the pin, if it is unchanged, protect at most these sorted files, and no version.
+    Narrow(Pin, Vec<FileId>),
 }
 
 pub(super) fn encode_id_key(id: &str) -> Bytes {
@@ -44,7 +46,8 @@ impl PinOperation {
     /// Answers a renewal with the stored pin, and a release with whether the pin is gone.
     #[boxed_future]
     pub(crate) async fn decide(&self, transaction: &mut Transaction) -> Result<Bytes> {
-        let (Self::Create(pin, _) | Self::Renew(pin) | Self::Release(pin)) = self;
+        let (Self::Create(pin, _) | Self::Renew(pin) | Self::Release(pin) | Self::Narrow(pin, _)) =
+            self;
         let key = encode_id_key(&pin.id);
         let existing: Option<Pin> = transaction.get_row(PIN_TREE, &key).await?;
         let is_same_pin = existing.as_ref().is_some_and(|existing| existing.nonce == pin.nonce);
@@ -81,6 +84,18 @@ impl PinOperation {
                 transaction.delete(PIN_TREE, encode_files_key(&pin.id));
             }
             Self::Release(_) => return Ok(encode_row(&!is_same_pin)),
+            Self::Narrow(_, files) if existing.as_ref() == Some(pin) => {
+                let (files_key, mut files) = (encode_files_key(&pin.id), files.clone());
+                if pin.is_narrowed() {
+                    let stored: Vec<FileId> =
+                        transaction.get_row(PIN_TREE, &files_key).await?.unwrap_or_default();
+                    files.retain(|file| stored.binary_search(file).is_ok());
+                }
+                transaction.put(PIN_TREE, key, encode_row(&pin.to_narrowed()));
+                transaction.put(PIN_TREE, files_key, encode_row(&files));
+                transaction.delete(PIN_TREE, encode_version_key(pin));
+            }
+            Self::Narrow(..) => {}
         }
         Ok(encode_row(&true))
     }
@@ -132,7 +147,8 @@ impl Snapshot {
         }
     }
 
-    /// Returns the files of the fork point that the pin `id` protects, if it has one.
+    /// Returns the files that the pin `id` lists: those of its fork point, or all that it protects
+    /// if it is narrowed.
     pub async fn list_shared_files(&self, id: &str) -> Result<Vec<FileId>> {
         Ok(self.get_row(PIN_TREE, &encode_files_key(id)).await?.unwrap_or_default())
     }

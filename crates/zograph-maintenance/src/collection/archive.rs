@@ -83,6 +83,7 @@ fn has_expired(roots: &Roots) -> bool {
     !roots.snapshot.is_live()
         && roots.bounds.min_version == roots.snapshot.version()
         && roots.pins.is_empty()
+        && roots.narrowed_pins.is_empty()
         && roots.snapshot.get_control().jobs.is_empty()
 }
 

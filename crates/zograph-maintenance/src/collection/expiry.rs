@@ -59,6 +59,7 @@ impl Collector {
             // The retention has changed, or another collector has raised the bounds.
             roots = self.read_roots(branch).await?;
         }
+        roots.pins.extend(roots.narrowed_pins.into_iter().map(|(pin, _)| pin));
         Ok(roots.pins)
     }
 

@@ -1,4 +1,4 @@
-//! Releases the pins that forks and merges hold on their sources.
+//! Releases and narrows the pins that forks and merges hold on their sources.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use zograph_commit::{Branch, ErrorCode, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
 use zograph_table::FileId;
 
+use super::foreign_files::ForeignFiles;
 use super::roots::Roots;
 use super::{Collector, MAX_CONCURRENT_RELEASES, retry_while_changing};
 
@@ -24,15 +25,19 @@ pub(super) struct HeldPin {
     write_id: String,
 }
 
-/// The files of other branches that a holder reaches, each with the latest version that does.
-type ForeignFiles = BTreeMap<FileId, u64>;
+/// A pin, and those of its files that its holder still needs. It is released if there are none.
+struct PinChange {
+    held: HeldPin,
+    files: BTreeSet<FileId>,
+}
 
 impl Collector {
     /// Records `pins`, which are on `source`, under the names of their holders.
     pub(super) fn gather_held_pins(&self, source: &Branch, pins: Vec<Pin>) {
         let mut state = self.state.lock();
         for pin in pins {
-            if let PinHolder::Branch { name, write_id } = pin.holder.clone()
+            if let PinHolder::Branch { name, write_id } | PinHolder::BranchFiles { name, write_id } =
+                pin.holder.clone()
                 && !state.postponed_names.contains(&name)
             {
                 let held = HeldPin { source: source.name().to_string(), pin, write_id };
@@ -47,15 +52,20 @@ impl Collector {
         let pins = self.state.lock().held_pins.get(holder.name().as_str()).cloned();
         let mut pins = pins.unwrap_or_default();
         pins.retain(|held| !self.is_released(&held.pin));
+        for held in &mut pins {
+            if self.state.lock().narrowed_pin_files.contains_key(&held.pin.nonce) {
+                held.pin = held.pin.to_narrowed();
+            }
+        }
         self.map_pins(&pins, |held| self.fence_abandoned_write(holder, held)).await?;
         if pins.is_empty() {
             return Ok(());
         }
-        let unused = retry_while_changing(holder, || self.find_unused_pins(holder, &pins)).await?;
-        if unused.is_empty() || self.is_release_deferred().await? {
+        let changes = retry_while_changing(holder, || self.plan_pin_changes(holder, &pins)).await?;
+        if changes.is_empty() || self.is_release_deferred().await? {
             return Ok(());
         }
-        self.map_pins(&unused, |held| self.release_held_pin(held)).await.map(drop)
+        self.map_pins(&changes, |change| self.apply_pin_change(change)).await.map(drop)
     }
 
     /// Runs `step` for each of `pins` concurrently, and returns the results in any order. All holders
@@ -74,8 +84,17 @@ impl Collector {
         steps.buffer_unordered(MAX_CONCURRENT_RELEASES).try_collect().await
     }
 
-    async fn release_held_pin(&self, held: &HeldPin) -> Result<()> {
-        self.release_pins(&self.node.get_branch(&held.source)?, vec![held.pin.clone()]).await?;
+    async fn apply_pin_change(&self, PinChange { held, files }: &PinChange) -> Result<()> {
+        let source = self.node.get_branch(&held.source)?;
+        if files.is_empty() {
+            self.release_pins(&source, vec![held.pin.clone()]).await?;
+        } else {
+            if !self.options.dry_run {
+                source.narrow_pin(&held.pin, files).await?;
+            }
+            let files = files.iter().copied().collect();
+            self.state.lock().narrowed_pin_files.insert(held.pin.nonce, files);
+        }
         self.state.lock().changed_holders.insert(held.source.clone());
         Ok(())
     }
@@ -109,80 +128,101 @@ impl Collector {
     }
 
     fn is_unneeded(&self, pin: &Pin) -> bool {
-        self.state.lock().unneeded_pin_nonces.contains(&pin.nonce)
+        pin.is_narrowed() || self.state.lock().unneeded_pin_nonces.contains(&pin.nonce)
     }
 
     /// The decisions and the roots come from one head of the holder. A later state of the holder
     /// takes a file only from one of these roots or under a later pin.
-    async fn find_unused_pins(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<HeldPin>> {
+    async fn plan_pin_changes(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<PinChange>> {
         let roots = match self.read_roots(holder).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(Vec::new()),
             roots => roots?,
         };
-        let (mut unused, mut committed) = (Vec::new(), Vec::new());
+        let (mut changes, mut committed) = (Vec::new(), Vec::new());
         let snapshot = &roots.snapshot;
         let records = self.map_pins(pins, |held| async move {
             Ok((held, snapshot.get_row(WRITE_ID_TREE, held.write_id.as_bytes()).await?))
         });
         for (held, record) in records.await? {
             match record {
-                Some(WriteRecord::Fenced) => unused.push(held.clone()),
-                Some(WriteRecord::Committed { version, .. }) if self.is_unneeded(&held.pin) => {
+                Some(WriteRecord::Fenced) => {
+                    changes.push(PinChange { held: held.clone(), files: BTreeSet::new() })
+                }
+                Some(WriteRecord::Committed { version, .. }) => {
                     committed.push((held, version));
                 }
                 _ => {}
             }
         }
-        if committed.is_empty() {
-            return Ok(unused);
+        if !committed.iter().any(|(held, _)| self.is_unneeded(&held.pin)) {
+            return Ok(changes);
         }
-        let foreign_files = &list_foreign_files(&roots).await?;
-        let unreached = self.map_pins(&committed, |&(held, commit_version)| async move {
-            let is_reached = self.reaches_pinned_file(foreign_files, held, commit_version).await?;
-            Ok((!is_reached).then(|| held.clone()))
-        });
-        unused.extend(unreached.await?.into_iter().flatten());
-        Ok(unused)
+        changes.extend(self.plan_committed_pin_changes(&roots, &committed).await?);
+        Ok(changes)
     }
 
-    /// Returns whether the holder reaches a file of `held` from `commit_version` on. An earlier
-    /// version has its files under an earlier pin.
-    async fn reaches_pinned_file(
+    /// `pins` are held by the branch of `roots`, each by the commit with the version beside it.
+    async fn plan_committed_pin_changes(
         &self,
-        foreign_files: &ForeignFiles,
-        held: &HeldPin,
-        commit_version: u64,
-    ) -> Result<bool> {
-        // This is true of `main`, and of a deleted branch whose versions have expired.
-        if foreign_files.is_empty() {
-            return Ok(false);
+        roots: &Roots,
+        pins: &[(&HeldPin, u64)],
+    ) -> Result<Vec<PinChange>> {
+        let commits = self.map_pins(pins, |&(_, version)| async move {
+            let Some(entry) = roots.find_log_entry(version).await? else { return Ok(None) };
+            Ok(self.policy.is_fork_or_merge(&entry)?.then_some((entry.position, version)))
+        });
+        let commits = commits.await?.into_iter().flatten().collect();
+        let mut foreign_files = ForeignFiles::read(roots, &commits, &*self.policy).await?;
+        let lists = self.map_pins(pins, |&(held, version)| {
+            let may_be_needed = foreign_files.may_depend_on_commit(version);
+            async move {
+                let files =
+                    if may_be_needed { self.list_held_files(held).await? } else { BTreeSet::new() };
+                Ok((version, held, files))
+            }
+        });
+        let mut pins_by_commit = BTreeMap::<_, Vec<_>>::new();
+        for (version, held, files) in lists.await? {
+            pins_by_commit.entry(version).or_default().push((held, files));
+        }
+        foreign_files.check_provenance(|version, file| {
+            pins_by_commit[&version].iter().any(|(_, files)| files.contains(file))
+        });
+        let mut changes = Vec::new();
+        for (version, pins) in pins_by_commit {
+            for (held, files) in pins.into_iter().filter(|(held, _)| self.is_unneeded(&held.pin)) {
+                let pin_use = foreign_files.compute_pin_use(version, &files);
+                let is_unchanged = match held.pin.is_narrowed() {
+                    true => !files.is_empty() && pin_use.files == files,
+                    false => pin_use.needs_version,
+                };
+                if !is_unchanged {
+                    changes.push(PinChange { held: held.clone(), files: pin_use.files });
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    async fn list_held_files(&self, held: &HeldPin) -> Result<BTreeSet<FileId>> {
+        if let Some(files) = self.state.lock().narrowed_pin_files.get(&held.pin.nonce) {
+            return Ok(files.iter().copied().collect());
         }
         let source = self.node.get_branch(&held.source)?;
-        let files = retry_while_changing(&source, || list_pinned_files(&source, &held.pin)).await?;
-        let mut versions = files.iter().filter_map(|file| foreign_files.get(file));
-        Ok(versions.any(|&version| version >= commit_version))
+        retry_while_changing(&source, || list_pinned_files(&source, &held.pin)).await
     }
 }
 
-async fn list_foreign_files(roots: &Roots) -> Result<ForeignFiles> {
-    let (owner, mut foreign_files) = (roots.branch.name().owner(), ForeignFiles::new());
-    let mut ranges = roots.scan_files(0);
-    while let Some((range, files)) = ranges.try_next().await? {
-        for file in files.into_iter().filter(|file| file.owner != owner) {
-            let version = foreign_files.entry(file).or_default();
-            *version = range.max_version.max(*version);
-        }
-    }
-    Ok(foreign_files)
-}
-
-/// Empty if another collector has released the pin.
+/// Empty if another collector has released or narrowed the pin. A change of `pin` then has no effect.
 async fn list_pinned_files(source: &Branch, pin: &Pin) -> Result<BTreeSet<FileId>> {
     let roots = Roots::read_without_pins(source).await?;
     if roots.snapshot.get_pin(&pin.id).await?.as_ref() != Some(pin) {
         return Ok(BTreeSet::new());
     }
-    let range = roots.locate_pin(pin.version, pin.position).await?;
-    let shared_files = roots.snapshot.list_shared_files(&pin.id).await?;
-    Ok(roots.list_files(&range, 0).await?.into_iter().chain(shared_files).collect())
+    let mut files = BTreeSet::from_iter(roots.snapshot.list_shared_files(&pin.id).await?);
+    if !pin.is_narrowed() {
+        let range = roots.locate_pin(pin.version, pin.position).await?;
+        files.extend(roots.list_files(&range, 0).await?);
+    }
+    Ok(files)
 }

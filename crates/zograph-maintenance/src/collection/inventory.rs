@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_commit::format::{WRITE_ID_TREE, WriteRecord};
+use zograph_commit::format::{LogEntry, WRITE_ID_TREE, WriteRecord};
 use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
+use zograph_table::TreeId;
 
 use super::roots::Roots;
 use super::{Collector, MAX_STEP_RETRIES, retry_while_changing};
@@ -17,6 +18,13 @@ pub trait PinPolicy: Send + Sync {
     /// Returns the nonces of the committed pins whose versions need not stay readable, for example
     /// as merge bases. `VersionExpired` means that `inventory` is out of date.
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>>;
+
+    /// Whether the commit `entry` can have taken runs only from a source that it has pinned, and not
+    /// from an earlier version of its own branch.
+    fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool>;
+
+    /// Whether a pinned version must stay readable while the holder has its runs of `tree`.
+    fn needs_source_version(&self, tree: TreeId) -> bool;
 }
 
 /// The readable versions of each branch name, including deleted ones.

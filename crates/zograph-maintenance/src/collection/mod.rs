@@ -1,8 +1,9 @@
 //! Garbage collection: fence, then delete.
 //!
 //! 1. `expiry` releases expired pins and raises each branch's bounds by a swap.
-//! 2. `holders` releases the pins that other branches no longer need, for their files or,
-//!    according to the [`PinPolicy`] and the `inventory` of all branches, for their versions.
+//! 2. `holders` releases or narrows the pins that other branches no longer need, for their
+//!    `foreign_files` or, according to the [`PinPolicy`] and the `inventory` of all branches, for
+//!    their versions.
 //! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
 //! 4. `archive` removes the deleted names that are finished from the work of later collections.
 //!
@@ -12,6 +13,7 @@ mod archive;
 mod continuity;
 mod deferral;
 mod expiry;
+mod foreign_files;
 mod holders;
 mod intent_set;
 mod inventory;
@@ -34,7 +36,7 @@ use zograph_commit::{
     Node, Pin, Result,
 };
 use zograph_store::{StoreError, boxed_future};
-use zograph_table::OwnerId;
+use zograph_table::{FileId, OwnerId};
 
 pub(crate) use intent_set::{IntentId, IntentSet, IntentSizes};
 pub use inventory::{Inventory, PinPolicy, ReadableVersions};
@@ -113,6 +115,8 @@ struct State {
     /// The pins that the policy does not need.
     unneeded_pin_nonces: BTreeSet<u64>,
     released_pin_nonces: BTreeSet<u64>,
+    /// The files of each pin that this collection has narrowed, by nonce.
+    narrowed_pin_files: BTreeMap<u64, Vec<FileId>>,
     /// The bounds that a dry run would have raised.
     planned_bounds: BTreeMap<OwnerId, Bounds>,
     deferrals: Deferrals,
@@ -141,6 +145,22 @@ impl State {
     fn has_held_pins(&self) -> bool {
         let mut pins = self.held_pins.values().flatten();
         pins.any(|held| !self.released_pin_nonces.contains(&held.pin.nonce))
+    }
+
+    fn apply_planned_pin_changes(&self, roots: &mut Roots) {
+        let pins = std::mem::take(&mut roots.pins).into_iter().map(|pin| (pin, None));
+        let narrowed_pins = std::mem::take(&mut roots.narrowed_pins).into_iter();
+        for (pin, files) in pins.chain(narrowed_pins.map(|(pin, files)| (pin, Some(files)))) {
+            match self.narrowed_pin_files.get(&pin.nonce).cloned().or(files) {
+                _ if self.released_pin_nonces.contains(&pin.nonce) => {}
+                Some(files) => roots.narrowed_pins.push((pin.to_narrowed(), files)),
+                None => roots.pins.push(pin),
+            }
+        }
+    }
+
+    fn count_pin_changes(&self) -> usize {
+        self.released_pin_nonces.len() + self.narrowed_pin_files.len()
     }
 
     /// Returns the holders of `nonces`.
@@ -260,13 +280,13 @@ impl Collector {
             if let Ok(nonces) = &result {
                 holders.extend(self.state.lock().add_unneeded_pins(nonces));
             }
-            let released_count = self.state.lock().report.released_pin_count;
+            let change_count = self.state.lock().count_pin_changes();
             while !holders.is_empty() {
                 self.run_step(Step::ReleaseHeldPins, &holders, job).await;
                 holders = std::mem::take(&mut self.state.lock().changed_holders);
             }
             result?;
-            if self.state.lock().report.released_pin_count == released_count {
+            if self.state.lock().count_pin_changes() == change_count {
                 break;
             }
         }
@@ -354,7 +374,7 @@ impl Collector {
     async fn read_roots(&self, branch: &Branch) -> Result<Roots> {
         let mut roots = Roots::read(branch).await?;
         if self.options.dry_run {
-            roots.pins.retain(|pin| !self.is_released(pin));
+            self.state.lock().apply_planned_pin_changes(&mut roots);
             let planned = self.state.lock().planned_bounds.get(&branch.name().owner()).copied();
             roots.bounds =
                 roots.snapshot.get_control().compute_raised_bounds(planned.unwrap_or_default());

@@ -10,10 +10,10 @@ use zograph_commit::format::{
 };
 use zograph_commit::{Branch, Error, Result, Snapshot};
 use zograph_store::{StoreError, boxed_future};
-use zograph_table::{FileId, KeyRange, Run, ScanOptions};
+use zograph_table::{FileId, KeyRange, Run, ScanOptions, TreeId};
 
-const MAX_CONCURRENT_RANGES: usize = 16;
-const MAX_CONCURRENT_MANIFESTS: usize = 32;
+pub(super) const MAX_CONCURRENT_RANGES: usize = 16;
+pub(super) const MAX_CONCURRENT_MANIFESTS: usize = 32;
 /// The rows of consecutive pins are in one block.
 const MAX_CONCURRENT_PINS: usize = 1024;
 
@@ -24,7 +24,19 @@ pub(crate) struct Roots {
     pub(crate) snapshot: Snapshot,
     /// Those of the head, except in a dry run and an incremental backup.
     pub(super) bounds: Bounds,
+    /// The pins that keep a version readable.
     pub(crate) pins: Vec<Pin>,
+    /// The other pins, each with the files that it protects.
+    pub(super) narrowed_pins: Vec<(Pin, Vec<FileId>)>,
+}
+
+/// Where a range has a run from.
+#[derive(Clone, Copy)]
+pub(super) enum RunSource {
+    /// This tree of its checkpoint.
+    Checkpoint(TreeId),
+    /// An edit of the record at this position.
+    Record(u64),
 }
 
 /// Consecutive readable states. They refer only to the runs of `base` and to `added_runs`.
@@ -33,7 +45,7 @@ pub(crate) struct RetainedRange {
     pub(crate) intents: IntentIndex,
     /// The end of the log that a reader of the range fetches.
     pub(crate) last_position: u64,
-    added_runs: Vec<Run>,
+    added_runs: Vec<(u64, Run)>,
     /// Whether the range before this one is retained up to `base`.
     has_predecessor: bool,
     /// The pinned version, or `u64::MAX` if the bounds retain the range.
@@ -47,7 +59,7 @@ impl RetainedRange {
             base: segment.base,
             intents: segment.intents,
             last_position: segment.end.position,
-            added_runs: added_runs.map(|(_, run)| run).collect(),
+            added_runs: added_runs.collect(),
             has_predecessor: false,
             max_version,
         }
@@ -79,21 +91,35 @@ pub(super) fn scan_segments(
 
 impl Roots {
     pub(crate) async fn read(branch: &Branch) -> Result<Self> {
-        let roots = Self::read_without_pins(branch).await?;
-        Ok(Self { pins: roots.snapshot.list_all_pins().await?, ..roots })
+        Self::read_without_pins(branch).await?.attach_pins().await
     }
 
     pub(super) async fn read_without_pins(branch: &Branch) -> Result<Self> {
         let (stored, snapshot) = branch.read_state().await?;
-        let bounds = snapshot.get_control().bounds;
-        Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins: Vec::new() })
+        Ok(Self::new(branch, stored, snapshot))
+    }
+
+    fn new(branch: &Branch, stored: Arc<StoredHead>, snapshot: Snapshot) -> Self {
+        let (bounds, pins, narrowed_pins) = (snapshot.get_control().bounds, Vec::new(), Vec::new());
+        Self { branch: branch.clone(), stored, snapshot, bounds, pins, narrowed_pins }
+    }
+
+    async fn attach_pins(self) -> Result<Self> {
+        let all_pins = self.snapshot.list_all_pins().await?;
+        let (narrowed_pins, pins): (Vec<_>, _) = all_pins.into_iter().partition(Pin::is_narrowed);
+        let snapshot = &self.snapshot;
+        let attach_files = |pin: Pin| async move {
+            snapshot.list_shared_files(&pin.id).await.map(|files| (pin, files))
+        };
+        let narrowed_pins = stream::iter(narrowed_pins).map(attach_files);
+        let narrowed_pins = narrowed_pins.buffered(MAX_CONCURRENT_PINS).try_collect().await?;
+        Ok(Self { pins, narrowed_pins, ..self })
     }
 
     /// The roots of `stored`, which need not be the latest head of `branch`.
     pub(crate) async fn load(branch: &Branch, stored: Arc<StoredHead>) -> Result<Self> {
         let snapshot = branch.load_head_snapshot(&stored.head).await?;
-        let (bounds, pins) = (snapshot.get_control().bounds, snapshot.list_all_pins().await?);
-        Ok(Self { branch: branch.clone(), stored, snapshot, bounds, pins })
+        Self::new(branch, stored, snapshot).attach_pins().await
     }
 
     /// Leaves out the ranges that end at or before `checkpoint`. Bounds only rise, and only a
@@ -165,12 +191,26 @@ impl Roots {
         range: &RetainedRange,
         sequence_limit: u64,
     ) -> Result<Vec<Run>> {
-        let mut runs = range.added_runs.clone();
+        let runs = self.list_runs_with_sources(range, sequence_limit).await?;
+        Ok(runs.into_iter().map(|(_, run)| run).collect())
+    }
+
+    pub(super) async fn list_runs_with_sources(
+        &self,
+        range: &RetainedRange,
+        sequence_limit: u64,
+    ) -> Result<Vec<(RunSource, Run)>> {
+        let added_runs = range.added_runs.iter().cloned();
+        let mut runs =
+            Vec::from_iter(added_runs.map(|(position, run)| (RunSource::Record(position), run)));
         if let Some(base) = range.base
             && (!range.has_predecessor || base.file.sequence < sequence_limit)
         {
-            let trees = self.branch.read_checkpoint(base).await?.trees;
-            runs.extend(trees.into_iter().flat_map(|tree| tree.runs).map(|entry| entry.run));
+            for tree in self.branch.read_checkpoint(base).await?.trees {
+                runs.extend(
+                    tree.runs.into_iter().map(|it| (RunSource::Checkpoint(tree.id), it.run)),
+                );
+            }
         }
         Ok(runs)
     }
@@ -204,12 +244,13 @@ impl Roots {
         self.scan_ranges().map_ok(attach_files).try_buffered(MAX_CONCURRENT_RANGES).boxed()
     }
 
-    /// The files of the fork points that the pins protect. No range of this branch has them.
+    /// The files that the pins list. No range of this branch need have them.
     pub(super) async fn list_shared_files(&self) -> Result<BTreeSet<FileId>> {
         let mut lists = stream::iter(0..self.pins.len())
             .map(|index| self.snapshot.list_shared_files(&self.pins[index].id))
             .buffer_unordered(MAX_CONCURRENT_PINS);
-        let mut files = BTreeSet::new();
+        let mut files =
+            BTreeSet::from_iter(self.narrowed_pins.iter().flat_map(|it| &it.1).copied());
         while let Some(list) = lists.try_next().await? {
             files.extend(list);
         }
@@ -225,7 +266,7 @@ impl Roots {
             // The head also lists some intents from before the checkpoint, which no reader needs.
             intents: self.stored.head.intents.select(checkpoint_position, u64::MAX),
             last_position: self.snapshot.position(),
-            added_runs: added_runs.map(|(_, run)| run.clone()).collect(),
+            added_runs: added_runs.cloned().collect(),
             has_predecessor: false,
             max_version,
         }

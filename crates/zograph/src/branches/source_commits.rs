@@ -144,7 +144,9 @@ impl Database {
             let pins = branch.read_system_trees(list_pins).await?;
             let mut is_held = false;
             for pin in pins.iter().filter(|pin| pin.version == version) {
-                if let PinHolder::Branch { name, .. } = &pin.holder {
+                if let PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } =
+                    &pin.holder
+                {
                     is_held = is_held
                         || *name == state.revision.branch
                         || AncestorScanner::for_branch(&state.snapshot, name)

@@ -6,6 +6,7 @@
 mod collection;
 mod commit;
 mod name_catalog;
+mod pin_chains;
 
 use std::fmt::Debug;
 use std::hash::Hash;

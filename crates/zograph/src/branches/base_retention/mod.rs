@@ -15,11 +15,14 @@ mod roots;
 use std::collections::BTreeSet;
 
 use async_trait::async_trait;
-use zograph_commit::{Pin, PinHolder, Result};
+use zograph_commit::{LogEntry, Pin, PinHolder, Result};
 use zograph_maintenance::{Inventory, PinPolicy};
+use zograph_table::TreeId;
 
 use self::roots::RootIndex;
-use crate::Database;
+use super::lineage::LINEAGE_TREE;
+use crate::history::CommitDetails;
+use crate::{CommitKind, Database};
 
 /// The commit that holds a pin. It can be on the pinned name, which is forked when it is re-created.
 struct HoldingCommit<'a> {
@@ -52,6 +55,17 @@ fn classify_pin<'a>(
 
 #[async_trait]
 impl PinPolicy for Database {
+    fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool> {
+        let (kind, _) = CommitDetails::decode_attachment(entry)?;
+        Ok(matches!(kind, CommitKind::CreateBranch | CommitKind::Merge))
+    }
+
+    /// A diff finds the changed rows through the version from which a branch has its tables. The
+    /// lineage is the only tree that outlasts the next adopting merge.
+    fn needs_source_version(&self, tree: TreeId) -> bool {
+        tree != LINEAGE_TREE
+    }
+
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>> {
         let index = RootIndex::new(inventory);
         let (mut nonces, mut candidates) = (BTreeSet::new(), Vec::new());

@@ -16,6 +16,7 @@ mod lost_branches;
 mod merge_bases;
 mod merged_names;
 mod name_catalog;
+mod narrowed_pins;
 mod paused_merges;
 mod restored_stores;
 mod result_expiry;

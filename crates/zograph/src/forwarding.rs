@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,13 +13,12 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 use zograph_commit::format::{decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
 use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
-    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MAX_WAIT_S, RowHistoryRequest,
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowHistoryRequest,
     RowHistoryResponse,
 };
 use crate::query::{QueryRequest, TransactionRequest};
@@ -301,17 +299,13 @@ impl RoutedRead for ChangesRequest {
 
     /// Splits a long poll into short ones, so that a retry on another follower does not extend it.
     async fn route_read(self, database: &Database) -> Result<ChangesResponse> {
-        let deadline = Instant::now() + Duration::from_secs(self.wait_s.min(MAX_WAIT_S));
-        loop {
-            let remaining_s = (deadline - Instant::now()).as_secs_f64().ceil() as u64;
-            let short_poll = Self { wait_s: remaining_s.min(1), ..self.clone() };
-            let Some(page) = database.forward_and_decode(&short_poll).await else {
-                return database.get_changes(Self { wait_s: remaining_s, ..self }).await;
-            };
-            let page: ChangesResponse = page?;
-            if !page.commits.is_empty() || !page.changes.is_empty() || Instant::now() >= deadline {
-                return Ok(page);
+        let read_page = |request: Self| async move {
+            let short_poll = Self { wait_s: request.wait_s.min(1), ..request.clone() };
+            match database.forward_and_decode(&short_poll).await {
+                Some(page) => page,
+                None => database.get_changes(request).await,
             }
-        }
+        };
+        self.poll_until_change(read_page).await
     }
 }

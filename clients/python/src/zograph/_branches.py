@@ -202,7 +202,10 @@ class BranchOperations(Operations):
         table: str | None = None,
         **options: Unpack[BranchOptions],
     ) -> ChangePage:
-        """Returns the next page of the change feed; waits up to `wait_s` (20) for a commit."""
+        """Returns the next page of the change feed.
+
+        Waits up to `wait_s`, at most 20, for a commit; with `table`, for one that changes it.
+        """
         fields = self._build_fields(
             options,
             after_version=after_version,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Commit, Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, run_concurrently};
-use zograph_store::{Phase, wait_in_phase};
+use zograph_store::{Phase, boxed_future, wait_in_phase};
 use zograph_table::{TreeId, count_batch_rows};
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     working_set::MAX_DIFF_BYTES,
 };
 use crate::{
-    Database,
+    CommitKind, Database,
     cursor::{
         CursorCommits, decode_cursor_with_commits, encode_cursor, encode_format_1_cursor,
         is_format_1_cursor,
@@ -29,10 +29,12 @@ use crate::{
 };
 
 /// The longest wait of a long poll, which leaves time to answer before a proxy's 30 s timeout.
-pub(crate) const MAX_WAIT_S: u64 = 20;
+const MAX_WAIT_S: u64 = 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The most commits that one page reads.
 const MAX_COMMIT_COUNT: usize = 10_000;
+/// A filtered long poll ends once the commits that it lists without a change have this size.
+const MAX_UNMATCHED_COMMIT_BYTES: usize = 4 << 20;
 
 /// The most keys of one table and commit whose old rows are read ahead.
 const MAX_PREFETCHED_KEY_COUNT: usize = 512;
@@ -77,11 +79,55 @@ fn count_written_keys(commit: &Commit) -> usize {
     commit.changes.iter().map(|(_, entries)| entries.len()).max().unwrap_or(0)
 }
 
+impl ChangesRequest {
+    /// Concatenates the pages of `read_page` until one has a change that passes the filter, the
+    /// response is full, or `wait_s` has passed. `read_page` may wait for less than its `wait_s`.
+    pub(crate) async fn poll_until_change<F: Future<Output = Result<ChangesResponse>>>(
+        mut self,
+        read_page: impl Fn(Self) -> F,
+    ) -> Result<ChangesResponse> {
+        let deadline = Instant::now() + Duration::from_secs(self.wait_s.min(MAX_WAIT_S));
+        let limit = resolve_page_length(self.limit, DEFAULT_ROW_PAGE_LENGTH)?.min(MAX_COMMIT_COUNT);
+        let (mut commits, mut byte_count) = (Vec::new(), 0);
+        loop {
+            self.wait_s = (deadline - Instant::now()).as_secs_f64().ceil() as u64;
+            let mut page = read_page(self.clone()).await?;
+            let has_change =
+                !page.changes.is_empty() || page.commits.iter().any(|it| self.matches_commit(it));
+            if !has_change {
+                byte_count += serde_json::to_vec(&page.commits).map_or(0, |json| json.len());
+            }
+            commits.append(&mut page.commits);
+            let is_full = commits.len() >= limit || byte_count >= MAX_UNMATCHED_COMMIT_BYTES;
+            if has_change || is_full || Instant::now() >= deadline {
+                return Ok(ChangesResponse { commits, ..page });
+            }
+            self.cursor = Some(page.next_cursor);
+            if !commits.is_empty() {
+                self.limit = Some(limit - commits.len());
+            }
+        }
+    }
+
+    /// Returns whether `commit` ends a wait even if the page has none of its rows.
+    fn matches_commit(&self, commit: &FeedCommit) -> bool {
+        self.table.is_none()
+            || !commit.schema_changes.is_empty()
+            || !commit.index_changes.is_empty()
+            || commit.commit.kind == CommitKind::DeleteBranch
+    }
+}
+
 impl Database {
-    /// Returns the next page of a branch's changes, and waits up to `wait_s` if there is none.
+    /// Returns the next page of a branch's changes. It waits up to `wait_s` for a commit, or with
+    /// `table` for one that changes that table.
+    #[boxed_future]
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse> {
-        let read_page = || self.run_with_working_set(MAX_DIFF_BYTES, self.read_feed_page(&request));
-        self.node().retry_read(read_page).await
+        let read_page = |request| async move {
+            let read = || self.run_with_working_set(MAX_DIFF_BYTES, self.read_feed_page(&request));
+            self.node().retry_read(read).await
+        };
+        request.poll_until_change(read_page).await
     }
 
     async fn read_feed_page(&self, request: &ChangesRequest) -> Result<ChangesResponse> {

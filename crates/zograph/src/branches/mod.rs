@@ -29,7 +29,6 @@ mod working_set;
 
 pub use api::*;
 use bytes::Bytes;
-pub(crate) use feed::MAX_WAIT_S;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zograph_commit::{
     Error, ErrorCode, Result, Transaction, WriteError, compute_digest, format::decode_row,

@@ -239,6 +239,39 @@ async fn long_poll_returns_at_the_next_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn filtered_long_poll_waits_for_its_table_and_lists_every_commit() {
+    let harness = Harness::create(7).await;
+    let mut request = json!({"after_version": 2, "table": "File", "wait_s": 5, "limit": 8});
+    let write = async {
+        for _ in 0..7 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            harness.commit("main", json!([])).await;
+        }
+        harness.commit("main", json!([upsert_file("a", 1)])).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        for _ in 0..9 {
+            harness.commit("main", json!([])).await;
+        }
+    };
+    let read = async {
+        let mut pages = Vec::new();
+        for _ in 0..3 {
+            let start = tokio::time::Instant::now();
+            let page = harness.database.get_changes(parse(request.clone())).await.unwrap();
+            request["cursor"] = page.next_cursor.clone().into();
+            pages.push((page, start.elapsed().as_secs() >= 5));
+        }
+        pages
+    };
+    let (pages, ()) = tokio::join!(biased; read, write);
+    // The pages end at the timeout, at the change and at the limit.
+    let ends = pages.iter().map(|(page, has_timed_out)| (page.changes.len(), *has_timed_out));
+    assert_eq!(Vec::from_iter(ends), [(0, true), (1, false), (0, false)]);
+    let versions = pages.iter().flat_map(|(page, _)| &page.commits).map(|it| it.commit.version);
+    assert_eq!(Vec::from_iter(versions), Vec::from_iter(3..=18));
+}
+
+#[tokio::test(start_paused = true)]
 async fn row_history_cursor_does_not_open_an_unreadable_ancestor() {
     let harness = Harness::create(8).await;
     harness.commit("main", json!([upsert_file("a", 1)])).await;

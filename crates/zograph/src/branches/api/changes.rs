@@ -155,7 +155,7 @@ pub struct ChangesRequest {
     pub cursor: Option<String>,
     /// The most row changes, and the most commits, to return; 1,000 by default.
     pub limit: Option<usize>,
-    /// Waits up to this many seconds, at most 20, if there is no new commit.
+    /// Waits up to this many seconds, at most 20, for a commit; with `table`, for one that changes it.
     #[serde(default)]
     #[param(format = "uint64")]
     pub wait_s: u64,

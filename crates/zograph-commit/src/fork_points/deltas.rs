@@ -39,11 +39,15 @@ impl Delta {
         self.parts.iter().find(|part| part.memtable.as_ptr() == Arc::as_ptr(memtable))
     }
 
-    /// Returns whether this delta was written with every row that `memtable` has up to its end.
-    /// That is false after the branch has been loaded into new memtables.
-    fn covers_memtable(&self, memtable: &Arc<Memtable>) -> bool {
-        self.find_part(memtable).is_some()
-            || memtable.get_last_version_at(self.last_version).is_none()
+    /// Returns whether this delta has every row of `memtable` after `previous_version`, up to its end.
+    /// That is false after the branch has been loaded into new memtables, and for a snapshot that
+    /// still has a memtable whose deltas a later snapshot has dropped.
+    fn covers_memtable(&self, memtable: &Arc<Memtable>, previous_version: Option<u64>) -> bool {
+        let last_omitted_version = match self.find_part(memtable) {
+            Some(_) => self.after_version,
+            None => self.last_version,
+        };
+        memtable.get_last_version_at(last_omitted_version) <= previous_version
     }
 }
 
@@ -59,10 +63,14 @@ impl DeltaStack {
         let trees = snapshot.layout.trees.iter().filter(|(id, _)| !is_system_tree(**id));
         let memtables = Vec::from_iter(trees.flat_map(|(_, tree)| tree.list_memtables()));
         let last_version = snapshot.version();
+        let mut covered_version = None;
         let is_usable = |delta: &&Delta| {
+            let previous_version = covered_version.replace(delta.last_version);
             delta.last_version <= last_version
                 && delta.file_sequence >= min_file_sequence
-                && memtables.iter().all(|memtable| delta.covers_memtable(memtable))
+                && memtables
+                    .iter()
+                    .all(|memtable| delta.covers_memtable(memtable, previous_version))
         };
         self.0.truncate(self.0.iter().take_while(is_usable).count());
         self.0.retain(|delta| memtables.iter().any(|memtable| delta.find_part(memtable).is_some()));
@@ -121,5 +129,61 @@ impl DeltaStack {
             }
         }
         (trees, shared_files.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use zograph_store::{Runtime, Store};
+    use zograph_table::{OwnerId, TableOptions, TableStore};
+
+    use super::*;
+    use crate::state::Layout;
+
+    const TREE: TreeId = TreeId(100);
+
+    /// Returns snapshots before a seal, after it, and after the checkpoint, each with its row count.
+    fn create_snapshots() -> Vec<(Snapshot, u64)> {
+        let store = Store::in_memory(Runtime::seeded(0));
+        let mut snapshot =
+            Snapshot::empty(TableStore::with_options(store, 1 << 20, TableOptions::default()));
+        let (mut snapshots, mut total_count) = (Vec::new(), 0);
+        for (version, row_count) in (1..).zip([40, 1, 5, 1]) {
+            (snapshot.state.version, snapshot.state.position) = (version, version);
+            Arc::make_mut(&mut snapshot.state.control).sealed_position = (version - 1) / 2 * 2;
+            let memtable = Layout::open_memtable(&mut snapshot.layout, TREE, &snapshot.state);
+            for index in 0..row_count {
+                memtable.insert(format!("{version}/{index}").into(), Some(Bytes::new()), version);
+            }
+            total_count += row_count;
+            snapshots.push((snapshot.clone(), total_count));
+        }
+        let sealed_count = snapshots[1].1;
+        for index in 2..4 {
+            let (mut snapshot, total_count) = snapshots[index].clone();
+            let tree = Arc::make_mut(&mut snapshot.layout).trees.get_mut(&TREE).unwrap();
+            Arc::make_mut(tree).layers.pop();
+            snapshots.push((snapshot, total_count - sealed_count));
+        }
+        snapshots
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn deltas_hold_every_row_for_any_order_of_snapshots() {
+        const STEP_COUNT: u32 = 4;
+        let (snapshots, namer) =
+            (create_snapshots(), FileNamer { owner: OwnerId([0; 16]), sequence: 0 });
+        for order in 0..snapshots.len().pow(STEP_COUNT) {
+            let mut deltas = DeltaStack::default();
+            for step in 0..STEP_COUNT {
+                let (snapshot, expected_count) =
+                    &snapshots[order / snapshots.len().pow(step) % snapshots.len()];
+                deltas.write_changes(snapshot, &namer, 0).await.unwrap();
+                let row_count: u64 =
+                    deltas.list_runs(snapshot).0[&TREE].iter().map(Run::row_count).sum();
+                assert_eq!(row_count, *expected_count, "step {step} of order {order}");
+            }
+        }
     }
 }

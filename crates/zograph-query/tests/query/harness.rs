@@ -81,7 +81,10 @@ impl Session {
         parameters: &Json,
     ) -> Result<(Vec<Vec<Json>>, Option<Transaction>)> {
         let statement = engine.prepare(text, &self.runtime).await?;
-        let mut transaction = Transaction::new(self.snapshot.clone());
+        let mut transaction = match statement.is_write() {
+            true => Transaction::new(self.snapshot.clone()),
+            false => Transaction::read_only(self.snapshot.clone()),
+        };
         transaction.set_key_generator(&self.key_generator);
         let mut graph = Graph::open(&mut transaction).await?;
         let seed = self.snapshot.version().wrapping_mul(0x9e37_79b9_7f4a_7c15);

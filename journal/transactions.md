@@ -21,3 +21,18 @@ Neither was measured against the other.
 - **Constraints are checked after each statement.** Deferring them would let a script delete a node before its edges, but a later statement would then traverse a dangling edge.
 - **A check counts as a guard,** identified by its text and parameters, so the committer answers competing clients in turn.
 - **A transaction without a write is a read.** As a commit it would cost two puts and a version, and would need the write right.
+
+## Measurements
+
+From Python, with a development build on a busy machine and a directory in memory, on a table of 100,000 rows. Medians of 100 requests in two runs, and of 10 for the last two rows:
+
+| Request | ms |
+|---|--:|
+| One update through `/v1/query` | 2.5 to 2.8 |
+| The same as a transaction | 2.2 to 2.3 |
+| A checked lookup and that update | 2.0 to 2.6 |
+| 100 updates, with one text or with distinct texts | 6, 10 |
+| 1,000 updates, likewise | 22, 58 |
+
+A check that scans the table took 0.09 to 0.15 s. I expected false conflicts for ties in `ORDER BY`, sums of floats and `LIMIT` without an order, since the read can run in batches
+and the check does not. Five such queries had none.

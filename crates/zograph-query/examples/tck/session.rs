@@ -97,7 +97,10 @@ impl Session {
         parameters: &Map<String, Json>,
     ) -> Result<QueryOutput> {
         let statement = self.engine.prepare(text, &self.runtime).await?;
-        let mut transaction = Transaction::new(self.snapshot.clone());
+        let mut transaction = match statement.is_write() {
+            true => Transaction::new(self.snapshot.clone()),
+            false => Transaction::read_only(self.snapshot.clone()),
+        };
         transaction.set_key_generator(&self.key_generator);
         let mut graph = Graph::open(&mut transaction).await?;
         let output = self

@@ -113,6 +113,7 @@ impl Change {
                 let request = QueryRequest { branch, write_id, message, ..statement.to_request() };
                 let response = Box::pin(database.query(request)).await?;
                 let (version, replayed) = (response.version, response.replayed == Some(true));
+                assert!(replayed || !response.rows_expired, "a new commit has `rows_expired`");
                 let rows = (!response.rows_expired).then_some(response.rows);
                 return Ok(Response::Executed { version, replayed, rows });
             }

@@ -52,6 +52,13 @@ async fn assert_upgraded(store: &SharedStore, original: &Objects, calls: &[Recor
             false => assert_eq!(&objects[key], content, "{key}"),
         }
     }
+    let names = Vec::from_iter(
+        objects.keys().filter_map(|key| zograph_commit::BranchName::parse_head_key(key)),
+    );
+    assert!(names.len() >= original.keys().filter(|key| key.starts_with("heads/")).count());
+    for name in names {
+        assert!(objects.contains_key(&name.format_marker_key()), "{}", name.as_str());
+    }
     let database = Database::from_store(store.connect(), NodeOptions::default()).await.unwrap();
     assert_recorded_answers(&database, calls).await;
     assert_verified(&database).await;

@@ -81,20 +81,29 @@ where
     std::thread::spawn(move || {
         let mut random = SmallRng::seed_from_u64(schedule.seed);
         let (start, mut offset_s) = (Instant::now(), 0.0);
-        loop {
+        let arrivals = std::iter::from_fn(|| {
             offset_s += random.sample::<f64, _>(Exp1) / schedule.rate;
-            if offset_s >= schedule.duration.as_secs_f64() || sender.is_closed() {
-                return;
-            }
-            let scheduled = start + Duration::from_secs_f64(offset_s);
+            (offset_s < schedule.duration.as_secs_f64())
+                .then(|| (start + Duration::from_secs_f64(offset_s), random.random::<u64>()))
+        });
+        let mut arrivals = arrivals.peekable();
+        while let Some(&(scheduled, _)) = arrivals.peek() {
             std::thread::sleep(scheduled.saturating_duration_since(Instant::now()));
-            if schedule.stop.is_cancelled() {
+            if schedule.stop.is_cancelled() || sender.is_closed() {
                 return;
             }
-            let (seed, sender, operation) = (random.random(), sender.clone(), operation.clone());
+            let now = Instant::now();
+            let due = Vec::from_iter(std::iter::from_fn(|| arrivals.next_if(|it| it.0 <= now)));
+            let (sender, operation) = (sender.clone(), operation.clone());
+            // Each spawn from this thread wakes another, so a late thread spawns only once.
             runtime.spawn(async move {
-                // The receiver is closed only if the benchmark has failed.
-                let _ = sender.send(measure(scheduled, operation(seed)).await);
+                for (scheduled, seed) in due {
+                    let (sender, operation) = (sender.clone(), operation.clone());
+                    tokio::spawn(async move {
+                        // The receiver is closed only if the benchmark has failed.
+                        let _ = sender.send(measure(scheduled, operation(seed)).await);
+                    });
+                }
             });
         }
     });

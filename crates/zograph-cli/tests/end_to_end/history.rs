@@ -56,6 +56,10 @@ async fn answers_are_right_during_zone_faults_and_cluster_events() {
         "--event restart-all",
         "--event brownout",
     ] {
+        // Only the emulator can have a brownout.
+        if disturbance.ends_with("brownout") && std::env::var("ZOGRAPH_TEST_S3_ENDPOINT").is_ok() {
+            continue;
+        }
         let report = run_benchmark(&format!(
             "commits {disturbance} --fault-duration 0.5 --duration 3 --warm-up 1 --rate 50 \
              --read-rate 50 --scale 0.00002 --seed 7"

@@ -18,7 +18,7 @@ use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE
 use crate::operations::{
     BACKUP_JOB_KIND, FirstJob, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
     MaintenanceOperation, Request, RewriteWriter, check_length, encode_first_job_key,
-    encode_write_id_key, validate_write_id,
+    encode_owner_key, encode_write_id_key, validate_write_id,
 };
 use crate::state::compute_order;
 use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
@@ -299,6 +299,23 @@ impl Branch {
             return Ok(());
         }
         self.submit(Request::Job(JobOperation::Cancel(id))).await.map(drop)
+    }
+
+    /// Returns the [`JobRequest::owner`] of the job `id`.
+    #[boxed_future]
+    pub async fn find_job_owner(&self, id: JobId) -> Result<Option<String>> {
+        let key = &encode_owner_key(&id.encode_key());
+        self.read_system_trees(|snapshot| async move { snapshot.get_row(SETTING_TREE, key).await })
+            .await
+    }
+
+    /// Returns the open job that holds `write_id`.
+    #[boxed_future]
+    pub async fn find_write_job(&self, write_id: &str) -> Result<Option<JobId>> {
+        let hash = Some(crate::format::compute_digest(write_id));
+        let Some(stored) = self.read_head().await? else { return Ok(None) };
+        let jobs = &stored.head.state.control.jobs;
+        Ok(jobs.iter().find(|job| job.write_id_hash == hash).map(|job| job.id))
     }
 
     /// Whether the job `id` has failed, and a resend of its request could still commit.

@@ -16,7 +16,10 @@ mod server;
 mod service;
 mod tls;
 
-pub use access::{CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenList};
+pub use access::{
+    CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenAction,
+    TokenAuditEntry, TokenAuditPage, TokenAuditRequest, TokenList,
+};
 pub use http::error::{ErrorBody, ErrorResponse, get_status_code};
 pub use http::openapi::get_openapi_document;
 pub use http::timeout::{TIMEOUT_HEADER, is_timeout_error};

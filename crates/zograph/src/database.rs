@@ -8,7 +8,7 @@ use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions, Task, boxed_future};
 
 use crate::response_memory::get_request_memory;
-use crate::{PayloadEvaluator, fork_limiter::ForkLimiter, forwarding};
+use crate::{PayloadEvaluator, RowRights, fork_limiter::ForkLimiter, forwarding};
 
 /// A handle to one database. Clones share their caches and connections.
 ///
@@ -21,11 +21,15 @@ pub struct Database {
     pub(crate) is_follower: bool,
     pub(crate) job_wait_timeout: Option<Duration>,
     pub(crate) read_filter: Option<Arc<ReadFilter>>,
+    row_rights: Option<Arc<FindRowRights>>,
     pub(crate) fork_limiter: Arc<ForkLimiter>,
 }
 
 /// Returns whether a branch, given by name, may be read.
 type ReadFilter = dyn Fn(&str) -> bool + Send + Sync;
+
+/// Returns the rights on a branch, given by name, or `None` if its writes are unrestricted.
+type FindRowRights = dyn Fn(&str) -> Option<RowRights> + Send + Sync;
 
 impl Database {
     /// Opens the database at `s3://bucket/prefix` or in a directory, and creates it if needed.
@@ -69,6 +73,7 @@ impl Database {
             author: None,
             job_wait_timeout: None,
             read_filter: None,
+            row_rights: None,
             fork_limiter: Arc::default(),
         }
     }
@@ -95,6 +100,27 @@ impl Database {
         is_readable: impl Fn(&str) -> bool + Send + Sync + 'static,
     ) -> Self {
         Self { read_filter: Some(Arc::new(is_readable)), ..self }
+    }
+
+    /// Returns a handle whose commits of any kind are `Forbidden` if they exceed the rights that
+    /// `find_rights` returns for their branch. On such a branch it has uploads of its own, and cancels
+    /// only the jobs of its author. The caller must still refuse tags, pins and maintenance.
+    #[must_use]
+    pub fn with_row_rights(
+        self,
+        find_rights: impl Fn(&str) -> Option<RowRights> + Send + Sync + 'static,
+    ) -> Self {
+        Self { row_rights: Some(Arc::new(find_rights)), ..self }
+    }
+
+    /// Returns `None` if this handle's writes to `branch` are unrestricted.
+    pub(crate) fn find_row_rights(&self, branch: &str) -> Option<RowRights> {
+        self.row_rights.as_ref().and_then(|find_rights| find_rights(branch))
+    }
+
+    /// Returns the owner of this handle's jobs and uploads on `branch`, if it is restricted there.
+    pub(crate) fn find_owner(&self, branch: &str) -> Option<&str> {
+        self.find_row_rights(branch).map(|_| self.author().unwrap_or_default())
     }
 
     pub(crate) fn is_readable(&self, branch: &str) -> bool {

@@ -44,6 +44,7 @@ mod read;
 mod rebase;
 mod response_memory;
 mod roles;
+mod row_rights;
 pub mod stream;
 mod tables;
 mod write;
@@ -56,6 +57,7 @@ pub use members::{MemberInfo, MembersResponse};
 pub use payload::PayloadEvaluator;
 pub use response_memory::{RequestMemory, ReserveBytes, encode_response, run_with_memory_budget};
 pub use roles::{FollowerRole, RolesResponse};
+pub use row_rights::RowRights;
 pub use zograph_commit::{
     DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,
 };

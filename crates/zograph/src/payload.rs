@@ -7,10 +7,11 @@ use zograph_commit::{
     Error, ErrorCode, Evaluator, PrefetchMode, Prefetcher, Result, Transaction,
     format::{decode_row, encode_row},
 };
+use zograph_store::boxed_future;
 
 use crate::{
-    CommitKind, Metadata, branches, counts::attach_counts, history::CommitDetails, load, query,
-    rebase,
+    CommitKind, Metadata, RowRights, branches, counts::attach_counts, history::CommitDetails, load,
+    query, rebase,
 };
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
@@ -23,6 +24,9 @@ pub(crate) enum PayloadKind {
     /// The length and the encoding of metadata, then a payload of another kind.
     WithMetadata = 5,
     Lease = 6,
+    /// [`RowRights`], then a payload of another kind. A committer that does not know this kind refuses
+    /// the write, so the rights are never ignored.
+    WithRowRights = 7,
 }
 
 /// Precedes the kind of a payload that a job or a fork has prepared. Such layouts are not
@@ -30,8 +34,15 @@ pub(crate) enum PayloadKind {
 const PLAN_LAYOUT: u8 = 10;
 
 impl PayloadKind {
-    const ALL: [Self; 6] =
-        [Self::Mutations, Self::Query, Self::Load, Self::Branches, Self::WithMetadata, Self::Lease];
+    const ALL: [Self; 7] = [
+        Self::Mutations,
+        Self::Query,
+        Self::Load,
+        Self::Branches,
+        Self::WithMetadata,
+        Self::Lease,
+        Self::WithRowRights,
+    ];
 
     fn find(payload: &[u8]) -> Option<Self> {
         Self::ALL.into_iter().find(|kind| payload.first() == Some(&(*kind as u8)))
@@ -53,16 +64,22 @@ pub(crate) fn attach_metadata(payload: &[u8], metadata: &Metadata) -> Bytes {
     [&PayloadKind::WithMetadata.encode_payload(&encode_row(metadata)), payload].concat().into()
 }
 
-/// Returns the encoded metadata of `payload`, if it has any, and the payload without it.
-fn split_metadata(payload: &[u8]) -> Result<(Option<&[u8]>, &[u8])> {
-    match PayloadKind::find(payload) {
-        Some(PayloadKind::WithMetadata) => {
-            let (metadata, remainder) =
-                postcard::take_from_bytes(&payload[1..]).map_err(reject_payload)?;
-            Ok((Some(metadata), remainder))
-        }
-        _ => Ok((None, payload)),
-    }
+/// Returns the encoded prefix of `payload` if that is of `kind`, and the payload without it.
+fn split_prefix(kind: PayloadKind, payload: &[u8]) -> Result<(Option<&[u8]>, &[u8])> {
+    let Some(body) = payload.strip_prefix(&[kind as u8]) else { return Ok((None, payload)) };
+    let (prefix, remainder) = postcard::take_from_bytes(body).map_err(reject_payload)?;
+    Ok((Some(prefix), remainder))
+}
+
+/// Returns `payload` with the `rights` that its result must satisfy.
+pub(crate) fn attach_row_rights(payload: &[u8], rights: &RowRights) -> Bytes {
+    [&PayloadKind::WithRowRights.encode_payload(&encode_row(rights)), payload].concat().into()
+}
+
+/// Returns `payload` without its rights and its metadata.
+fn strip_prefixes(payload: &[u8]) -> Result<&[u8]> {
+    let payload = split_prefix(PayloadKind::WithRowRights, payload)?.1;
+    Ok(split_prefix(PayloadKind::WithMetadata, payload)?.1)
 }
 
 /// Decodes the body of a payload from [`PayloadKind::encode_payload`].
@@ -78,10 +95,36 @@ fn reject_payload(error: impl std::fmt::Display) -> Error {
 #[derive(Clone, Copy, Debug)]
 pub struct PayloadEvaluator;
 
+impl PayloadEvaluator {
+    #[boxed_future]
+    async fn evaluate_with_rights(
+        &self,
+        encoded_rights: &[u8],
+        payload: &Bytes,
+        transaction: &mut Transaction,
+    ) -> Result<Bytes> {
+        let rights: RowRights = decode_payload(encoded_rights)?;
+        match self.evaluate(payload, transaction).await {
+            Ok(result) => rights.check_result(transaction).await.map(|()| result),
+            // A statement that exceeds a limit would run again as a job, and be refused only at its end.
+            Err(error) if error.code == ErrorCode::LimitExceeded => {
+                let refusal = rights.check_result(transaction).await.err();
+                Err(refusal.filter(|refusal| refusal.code == ErrorCode::Forbidden).unwrap_or(error))
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
 #[async_trait]
 impl Evaluator for PayloadEvaluator {
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-        let (metadata, remainder) = split_metadata(payload)?;
+        if let (Some(rights), remainder) = split_prefix(PayloadKind::WithRowRights, payload)? {
+            return self
+                .evaluate_with_rights(rights, &payload.slice_ref(remainder), transaction)
+                .await;
+        }
+        let (metadata, remainder) = split_prefix(PayloadKind::WithMetadata, payload)?;
         if let Some(metadata) = metadata {
             // The log could not be read if this did not decode.
             decode_row::<Metadata>("metadata", metadata).map_err(reject_payload)?;
@@ -132,7 +175,7 @@ impl Evaluator for PayloadEvaluator {
     }
 
     fn get_prefetch_mode(&self, payload: &[u8]) -> Option<PrefetchMode> {
-        match PayloadKind::find(split_metadata(payload).ok()?.1)? {
+        match PayloadKind::find(strip_prefixes(payload).ok()?)? {
             PayloadKind::Mutations => Some(PrefetchMode::Listing),
             PayloadKind::Query => Some(PrefetchMode::Evaluation),
             _ => None,
@@ -140,7 +183,7 @@ impl Evaluator for PayloadEvaluator {
     }
 
     async fn prefetch(&self, payload: &[u8], prefetcher: &Prefetcher) -> Result<()> {
-        let encoded_batch = split_metadata(payload)?.1.get(1..).unwrap_or_default();
+        let encoded_batch = strip_prefixes(payload)?.get(1..).unwrap_or_default();
         zograph_graph::prefetch_all_reads(encoded_batch, prefetcher).await
     }
 }

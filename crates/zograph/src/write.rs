@@ -17,7 +17,7 @@ use crate::{
     WriteStatusRequest,
     counts::split_result,
     limits::{MAX_METADATA_BYTES, MAX_METADATA_COUNT, MAX_PAYLOAD_BYTES},
-    payload::{PayloadKind, attach_metadata},
+    payload::{PayloadKind, attach_metadata, attach_row_rights},
 };
 
 /// A commit with more rows is encoded on a blocking thread, so that it delays no other request.
@@ -123,7 +123,16 @@ impl Database {
     /// Decides whether a write ID is committed. If it is not, it never will be.
     pub async fn get_write_status(&self, request: WriteStatusRequest) -> Result<WriteStatus> {
         let branch = self.get_branch(&request.branch)?;
-        let version = branch.resolve_write(&request.write_id, request.cancel).await?;
+        let mut cancel = request.cancel;
+        if cancel && self.find_owner(&request.branch).is_some() {
+            // The job is cancelled by its ID, because another client's may take the write ID next.
+            cancel = false;
+            if let Some(id) = branch.find_write_job(&request.write_id).await? {
+                self.check_job_owner(&id.to_text(branch.name())).await?;
+                branch.abort_job(id).await?;
+            }
+        }
+        let version = branch.resolve_write(&request.write_id, cancel).await?;
         Ok(version.map_or(WriteStatus::NotCommitted, |version| WriteStatus::Committed { version }))
     }
 
@@ -158,7 +167,7 @@ impl Database {
         write_id: Option<String>,
         request: &impl Serialize,
     ) -> Result<ChangeId> {
-        ChangeId::new(write_id.unwrap_or_else(|| self.generate_write_id()), request)
+        ChangeId::new(write_id.unwrap_or_else(|| self.generate_write_id()), request, self.author())
     }
 
     /// Commits `payload`, and returns the receipt and the evaluator's result.
@@ -184,6 +193,10 @@ impl Database {
                 }
                 attach_metadata(&payload, &metadata)
             }
+            None => payload,
+        };
+        let payload = match self.find_row_rights(&branch) {
+            Some(rights) => attach_row_rights(&payload, &rights),
             None => payload,
         };
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());

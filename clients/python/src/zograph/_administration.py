@@ -11,7 +11,15 @@ from ._dispatch import Request
 from ._jobs import JobOperations
 from ._json import encode_json
 from ._session import build_request, generate_write_id
-from .models import MemberInfo, PinInfo, RetentionInfo, Roles, TokenInfo
+from .models import (
+    AuditEntry,
+    MemberInfo,
+    PinInfo,
+    RetentionInfo,
+    Roles,
+    TokenAuditEntry,
+    TokenInfo,
+)
 from .options import BranchOptions, CompactionOptions, VersionOptions
 
 _MAX_TOKEN_WRITE_ID_COUNT = 3
@@ -36,6 +44,16 @@ class _CreatedToken(Struct):
 
 class _TokenList(Struct):
     tokens: list[TokenInfo]
+
+
+class _AuditPage(Struct):
+    entries: list[AuditEntry]
+    next_cursor: str | None
+
+
+class _TokenAuditPage(Struct):
+    entries: list[TokenAuditEntry]
+    next_cursor: str | None
 
 
 class _Readiness(Struct):
@@ -119,14 +137,18 @@ class AdministrationOperations(JobOperations):
         read: Iterable[str] = (),
         write: Iterable[str] = (),
         admin: Iterable[str] = (),
+        write_rows: Iterable[str] = (),
+        tables: Iterable[str] = (),
         expires_in_s: int | None = None,
     ) -> str:
         """Creates a token with rights on the given branch patterns, and returns its secret.
 
+        On the branches of `write_rows`, it may change only rows of the tables that match `tables`.
         The secret is lost with a reply: after `OutcomeUnknownError`, revoke the token.
         """
         grants = {}
-        for right, patterns in {"read": read, "write": write, "admin": admin}.items():
+        rights = {"read": read, "write": write, "admin": admin, "write_rows": write_rows}
+        for right, patterns in {**rights, "tables": tables}.items():
             # The characters of "agent/*" would include the pattern "*".
             grants[right] = [patterns] if isinstance(patterns, str) else list(patterns)
         fields = {"name": name, "grants": grants, "expires_in_s": expires_in_s}
@@ -149,6 +171,17 @@ class AdministrationOperations(JobOperations):
         fields = {"name": name, "write_id": generate_write_id()}
         request = build_request("DELETE", "/v1/tokens", fields)
         await self._session.send_control(request, TokenInfo)
+
+    async def list_audit_entries(self, **options: Unpack[BranchOptions]) -> list[AuditEntry]:
+        """Returns the changes of a branch's tags and retention, newest first."""
+        fields = self._build_fields(options)
+        pages = self._session.iterate_pages("GET", "/v1/audit", fields, _AuditPage)
+        return [entry async for page in pages for entry in page.entries]
+
+    async def list_token_audit_entries(self) -> list[TokenAuditEntry]:
+        """Returns the creations and revocations of tokens, newest first."""
+        pages = self._session.iterate_pages("GET", "/v1/tokens/audit", {}, _TokenAuditPage)
+        return [entry async for page in pages for entry in page.entries]
 
     async def get_release(self) -> str:
         """Waits for a server to be ready, and returns its release."""

@@ -231,6 +231,8 @@ class Client:
     start_collection = _wrap_call(AsyncClient.start_collection)
     start_verification = _wrap_call(AsyncClient.start_verification)
     create_token = _wrap_call(AsyncClient.create_token)
+    list_audit_entries = _wrap_call(AsyncClient.list_audit_entries)
+    list_token_audit_entries = _wrap_call(AsyncClient.list_token_audit_entries)
     list_tokens = _wrap_call(AsyncClient.list_tokens)
     revoke_token = _wrap_call(AsyncClient.revoke_token)
     get_release = _wrap_call(AsyncClient.get_release)

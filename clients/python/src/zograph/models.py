@@ -354,11 +354,25 @@ class MemberInfo(Struct, frozen=True):
 
 
 class Grants(Struct, frozen=True):
-    """The branch patterns of each right."""
+    """The branch patterns of each right, and the table patterns of `write_rows`."""
 
     read: list[str]
     write: list[str]
     admin: list[str]
+    write_rows: list[str] = []
+    tables: list[str] = []
+
+
+class AuditEntry(Struct, frozen=True):
+    """A change of a branch: `action` is `create_tag`, `delete_tag` or `set_retention`."""
+
+    time: datetime
+    author: str | None
+    write_id: str
+    action: str
+    tag: str | None
+    version: int | None
+    retention_s: int | None
 
 
 class TokenInfo(Struct, frozen=True):
@@ -366,3 +380,12 @@ class TokenInfo(Struct, frozen=True):
     grants: Grants
     created_at: datetime
     expires_at: datetime | None = None
+
+
+class TokenAuditEntry(Struct, frozen=True):
+    """A change of the tokens: `action` is `create_token` or `revoke_token`."""
+
+    time: datetime
+    author: str | None
+    action: str
+    token: TokenInfo

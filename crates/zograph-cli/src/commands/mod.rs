@@ -1,5 +1,6 @@
 //! The command line. Each feature has a module with a `Command` enum and a `run_command` function.
 
+mod audit;
 mod branches;
 mod check_store;
 mod dev;
@@ -78,6 +79,8 @@ enum ClientCommand {
     /// Create, list and revoke bearer tokens
     #[command(subcommand)]
     Token(token::Command),
+    /// List who has changed a branch's tags and retention, or the tokens, newest first
+    Audit(audit::AuditArguments),
     /// Serve the Model Context Protocol on stdin and stdout, with the rights of --token
     Mcp(mcp::McpArguments),
 }
@@ -92,6 +95,7 @@ impl ClientCommand {
             Self::Maintenance(command) => maintenance::run_command(command, client, output).await,
             Self::Roles(argument) => roles::run_command(argument, client, output).await,
             Self::Members => members::run_command(client, output).await,
+            Self::Audit(arguments) => audit::run_command(arguments, client, output).await,
             Self::Mcp(arguments) => mcp::run_server(arguments, client).await,
             Self::Token(command) => token::run_command(command, client, output).await,
         }

@@ -26,6 +26,12 @@ pub(super) enum Command {
         /// Branches to read; `*` matches any characters. Repeatable
         #[arg(long, value_name = "PATTERN")]
         read: Vec<String>,
+        /// Branches to read, and on which to change only the rows of --tables. Repeatable
+        #[arg(long, value_name = "PATTERN", requires = "tables")]
+        write_rows: Vec<String>,
+        /// The tables of --write-rows; they limit no other right. Repeatable
+        #[arg(long, value_name = "TABLE_PATTERN", requires = "write_rows")]
+        tables: Vec<String>,
         /// Branches to read and write. Repeatable
         #[arg(long, value_name = "PATTERN")]
         write: Vec<String>,
@@ -58,12 +64,20 @@ async fn create_token(client: &Client, mut request: CreateTokenRequest) -> Resul
     Ok(client.send_change(Method::POST, PATH, &request).await?)
 }
 
+fn format_token(Token { name, grants, created_at, expires_at }: &Token) -> Vec<String> {
+    let Grants { read, write, admin, write_rows, tables } = grants;
+    let mut row = vec![name.clone()];
+    row.extend([read, write_rows, tables, write, admin].map(|patterns| patterns.join(",")));
+    row.extend([created_at.clone(), expires_at.clone().unwrap_or_default()]);
+    row
+}
+
 #[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let write_id = Some(generate_write_id(&Runtime::system()));
     match command {
-        Command::Create { name, read, write, admin, expires_in } => {
-            let grants = Grants { read, write, admin };
+        Command::Create { name, read, write_rows, tables, write, admin, expires_in } => {
+            let grants = Grants { read, write, admin, write_rows, tables };
             let request = CreateTokenRequest { name, grants, expires_in_s: expires_in, write_id };
             // The first token must exist before the first server starts.
             client.open_local_database(IfMissing::Create).await?;
@@ -76,14 +90,17 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
         Command::List => {
             let list: TokenList = client.get_json(PATH, &()).await?;
             output.print_value(&list, |list| {
-                let rows =
-                    list.tokens.iter().map(|Token { name, grants, created_at, expires_at }| {
-                        let [read, write, admin] = [&grants.read, &grants.write, &grants.admin]
-                            .map(|patterns| patterns.join(","));
-                        let expiry = expires_at.clone().unwrap_or_default();
-                        vec![name.clone(), read, write, admin, created_at.clone(), expiry]
-                    });
-                format_table(&["NAME", "READ", "WRITE", "ADMIN", "CREATED", "EXPIRES"], rows)
+                let header = [
+                    "NAME",
+                    "READ",
+                    "WRITE ROWS",
+                    "TABLES",
+                    "WRITE",
+                    "ADMIN",
+                    "CREATED",
+                    "EXPIRES",
+                ];
+                format_table(&header, list.tokens.iter().map(format_token))
             })
         }
         Command::Revoke { name } => {

@@ -3,6 +3,7 @@
 //! `messages` has the tagged fields of format 3, and `legacy` the layouts before it. System rows other
 //! than segments are postcard, so the order of their fields and variants is part of the format.
 
+mod audit;
 mod checkpoint;
 mod control;
 mod database_id;
@@ -15,6 +16,7 @@ mod record;
 mod reply;
 mod system;
 
+pub use audit::{AuditRecord, AuditedChange};
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
 pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
 pub use database_id::DatabaseId;

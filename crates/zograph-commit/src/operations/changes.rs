@@ -11,8 +11,8 @@ use super::jobs::{create_fenced_error, free_write_id};
 use super::{MaintenanceOperation, PinOperation, Request, pins::encode_id_key};
 use crate::context::BranchScope;
 use crate::format::{
-    ChangeRecord, PIN_TREE, Pin, SETTING_TREE, WRITE_ID_TREE, WriteRecord, compute_digest,
-    encode_row,
+    AuditRecord, AuditedChange, ChangeRecord, PIN_TREE, Pin, PinHolder, SETTING_TREE,
+    WRITE_ID_TREE, WriteRecord, compute_digest, encode_row,
 };
 use crate::{BranchName, Error, ErrorCode, Result, Snapshot, Transaction};
 
@@ -22,6 +22,8 @@ pub struct ChangeId {
     pub write_id: String,
     /// Two requests with one write ID are the same change if their digests are equal.
     pub digest: [u8; 16],
+    /// For the audit log. It is not part of the digest.
+    pub author: Option<String>,
 }
 
 /// Each change of a pin answers with that pin.
@@ -47,9 +49,13 @@ pub(crate) enum Change {
 
 impl ChangeId {
     /// `request` is the name of the operation and every field of it but the branch and `write_id`.
-    pub fn new(write_id: String, request: &impl Serialize) -> Result<Self> {
+    pub fn new(write_id: String, request: &impl Serialize, author: Option<&str>) -> Result<Self> {
         super::validate_write_id(&write_id)?;
-        Ok(Self { write_id, digest: compute_digest(encode_row(request)) })
+        Ok(Self {
+            write_id,
+            digest: compute_digest(encode_row(request)),
+            author: author.map(str::to_owned),
+        })
     }
 
     /// Returns the result of an earlier copy, or `None` if the write ID is undecided. Fails if it is
@@ -116,15 +122,41 @@ pub(super) async fn decide_change(
         return Err(scope.create_not_found_error());
     }
     free_write_id(scope, transaction, &id.write_id, false, scope.store().estimate_clock_ms())?;
-    let result = apply_change(scope, change, transaction).await?;
+    let result = apply_change(scope, id, change, transaction).await?;
     let record = ChangeRecord { version, digest: id.digest, result: result.clone() };
     transaction.put(SETTING_TREE, ChangeRecord::encode_key(&id.write_id), encode_row(&record));
     transaction.put(WRITE_ID_TREE, id.write_id.clone().into(), encode_row(&WriteRecord::Fenced));
     Ok(result)
 }
 
+async fn write_audit_record(
+    scope: &BranchScope,
+    id: &ChangeId,
+    change: AuditedChange,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    let index: u64 = transaction.get_row(SETTING_TREE, AuditRecord::COUNT_KEY).await?.unwrap_or(0);
+    let time_ms = scope.store().read_commit_time_ms().await;
+    let ChangeId { write_id, author, .. } = id.clone();
+    let record = AuditRecord { index, time_ms, author, write_id, change };
+    transaction.put(SETTING_TREE, AuditRecord::encode_key(index), encode_row(&record));
+    transaction.put(
+        SETTING_TREE,
+        AuditRecord::COUNT_KEY.into(),
+        encode_row(&index.saturating_add(1)),
+    );
+    Ok(())
+}
+
+/// Returns the name of the tag that `pin` is, if it is one.
+fn find_tag_name(pin: &Pin) -> Option<String> {
+    let (_, name) = pin.id.split_once('/')?;
+    matches!(pin.holder, PinHolder::Tag { .. }).then(|| name.to_owned())
+}
+
 async fn apply_change(
     scope: &BranchScope,
+    change_id: &ChangeId,
     change: &Change,
     transaction: &mut Transaction,
 ) -> Result<Bytes> {
@@ -135,6 +167,10 @@ async fn apply_change(
         Change::CreatePin { pin, is_version_named } => {
             let Some(existing) = find_pin(&pin.id, transaction).await? else {
                 PinOperation::Create(pin.clone(), Vec::new()).decide(transaction).await?;
+                if let Some(tag) = find_tag_name(pin) {
+                    let change = AuditedChange::CreateTag { tag, version: pin.version };
+                    write_audit_record(scope, change_id, change, transaction).await?;
+                }
                 return Ok(encode_row(pin));
             };
             let is_same = match is_version_named {
@@ -156,10 +192,16 @@ async fn apply_change(
                     format!("names version {}, not expected_version {expected}", pin.version);
                 return Err(create_conflict(&pin, reason));
             }
+            if let Some(tag) = find_tag_name(&pin) {
+                let change = AuditedChange::DeleteTag { tag, version: pin.version };
+                write_audit_record(scope, change_id, change, transaction).await?;
+            }
             let result = encode_row(&pin);
             PinOperation::Release(pin).decide(transaction).await.map(|_| result)
         }
         Change::SetRetention(setting, period) => {
+            let change = AuditedChange::SetRetention(*setting);
+            write_audit_record(scope, change_id, change, transaction).await?;
             MaintenanceOperation::SetRetention(*setting).decide(transaction)?;
             Ok(encode_row(&(period, transaction.snapshot().get_control().bounds.min_version)))
         }

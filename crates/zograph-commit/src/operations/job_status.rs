@@ -35,6 +35,8 @@ pub struct JobRequest {
     pub timeout: Duration,
     /// Whether the job may run on a branch that is deleted or does not exist yet.
     pub creates_branch: bool,
+    /// A client with access to only its own jobs. It is stored for as long as the status.
+    pub owner: Option<String>,
 }
 
 /// Where a job stands.
@@ -66,6 +68,7 @@ impl JobRequest {
             claim: Claim::None,
             timeout: Duration::from_secs(5),
             creates_branch: false,
+            owner: None,
         }
     }
 }

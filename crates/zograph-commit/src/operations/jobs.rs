@@ -93,6 +93,7 @@ impl JobOperation {
                 for key in keys {
                     transaction.delete(JOB_TREE, key.clone());
                     transaction.delete(SETTING_TREE, encode_write_id_key(key));
+                    transaction.delete(SETTING_TREE, encode_owner_key(key));
                 }
             }
             Self::AbortIfOverdue(id) => {
@@ -145,6 +146,11 @@ fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
 /// is open, and as long as its status if that [`is_restartable`].
 pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
+}
+
+/// The key of a job's [`JobRequest::owner`].
+pub(crate) fn encode_owner_key(job_key: &[u8]) -> Bytes {
+    [b"job-owner/", job_key].concat().into()
 }
 
 /// The first job of a write ID since the last one that was refused.
@@ -220,6 +226,9 @@ async fn open_job(
             let first_job = FirstJob { id, base_version, follows_refusal: row.is_some() };
             transaction.put(SETTING_TREE, key, encode_row(&first_job));
         }
+    }
+    if let Some(owner) = &request.owner {
+        transaction.put(SETTING_TREE, encode_owner_key(&id.encode_key()), encode_row(owner));
     }
     transaction.edits.push(Edit::OpenJob(job));
     Ok(None)

@@ -15,7 +15,9 @@ pub(crate) use changes::{Change, create_missing_pin_error};
 pub(crate) use expiry::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 pub use job_status::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 pub use job_status::{COLLECTION_JOB_KIND, JobRequest, JobState, JobStatus, SINGLE_BRANCH_SUFFIX};
-pub(crate) use jobs::{FirstJob, JobOperation, encode_first_job_key, encode_write_id_key};
+pub(crate) use jobs::{
+    FirstJob, JobOperation, encode_first_job_key, encode_owner_key, encode_write_id_key,
+};
 pub(crate) use maintenance::{
     DELETION_FENCE_KEY, ERASED_POSITION_KEY, MaintenanceOperation, RewriteWriter,
 };

@@ -669,6 +669,11 @@ impl Transaction {
         self.edits.push(Edit::SetLive(is_live));
     }
 
+    /// Whether [`Self::set_live`] was called.
+    pub fn changes_liveness(&self) -> bool {
+        self.edits.iter().any(|edit| matches!(edit, Edit::SetLive(_)))
+    }
+
     /// Sets the opaque details of the commit's log entry.
     pub fn set_log_details(&mut self, details: Bytes) {
         self.log_details = details;

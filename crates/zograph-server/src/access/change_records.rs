@@ -2,23 +2,21 @@
 //!
 //! They never expire, and are objects of their own because every server reads the list every 2 s.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use zograph_commit::{Error, ErrorCode, Result, validate_write_id};
 use zograph_store::{Store, StoreError, encode_object};
 
-use super::stored_object::{StoredValue, update_object};
+use super::stored_object::update_object;
 use super::tokens::{SecretHash, Token};
 
 /// The token that a request creates or revokes, if there is one.
 pub(super) type Subject = Option<(SecretHash, Token)>;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Claim {
-    request_digest: [u8; 32],
-    subject: Subject,
+#[derive(Clone, PartialEq)]
+pub(super) struct Claim {
+    pub(super) request_digest: [u8; 32],
+    pub(super) subject: Subject,
 }
-
-impl StoredValue for Claim {}
 
 /// Binds `write_id` to `subject`, and returns the subject of the first copy of `request` that did so.
 pub(super) async fn claim_write_id(

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wildmatch::WildMatch;
+use zograph::RowRights;
 use zograph_commit::{Error, ErrorCode, Result};
 
 use super::tokens::SecretHash;
@@ -14,7 +15,9 @@ use super::tokens::SecretHash;
 pub(crate) enum Right {
     /// Reads, queries, logs, diffs and exports.
     Read,
-    /// Commits, loads, merges, write status, and creating or deleting the branch.
+    /// Write status, and commits, loads and merges that change only rows of [`Grants::tables`].
+    WriteRows,
+    /// Any commit, tags, pins, and creating, restoring or deleting the branch.
     Write,
     /// Compaction, garbage collection and retention.
     Admin,
@@ -30,13 +33,25 @@ pub struct Grants {
     pub write: Vec<String>,
     /// Branches that the token may read, write and maintain. `*` also allows managing tokens.
     pub admin: Vec<String>,
+    /// Branches that the token may read, and on which it may change the rows of `tables` by any kind
+    /// of write. It allows no schema change, restore, tag, pin, creation or deletion of the branch.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub write_rows: Vec<String>,
+    /// The table patterns of `write_rows`. They limit no other right.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tables: Vec<String>,
 }
 
 impl Grants {
     pub(super) fn list_patterns(&self) -> impl Iterator<Item = (Right, &str)> {
-        [(Right::Read, &self.read), (Right::Write, &self.write), (Right::Admin, &self.admin)]
-            .into_iter()
-            .flat_map(|(right, patterns)| patterns.iter().map(move |text| (right, text.as_str())))
+        [
+            (Right::Read, &self.read),
+            (Right::WriteRows, &self.write_rows),
+            (Right::Write, &self.write),
+            (Right::Admin, &self.admin),
+        ]
+        .into_iter()
+        .flat_map(|(right, patterns)| patterns.iter().map(move |text| (right, text.as_str())))
     }
 }
 
@@ -46,12 +61,33 @@ pub(crate) struct Principal {
     pub(crate) name: Arc<str>,
     pub(super) secret_hash: SecretHash,
     patterns: Vec<(Right, WildMatch)>,
+    table_patterns: Vec<String>,
 }
 
 impl Principal {
     pub(super) fn new(name: &str, secret_hash: SecretHash, grants: &Grants) -> Self {
         let patterns = grants.list_patterns().map(|(right, text)| (right, WildMatch::new(text)));
-        Self { name: name.into(), secret_hash, patterns: patterns.collect() }
+        Self {
+            name: name.into(),
+            secret_hash,
+            patterns: patterns.collect(),
+            table_patterns: grants.tables.clone(),
+        }
+    }
+
+    pub(crate) fn has_row_grants(&self) -> bool {
+        self.patterns.iter().any(|(right, _)| *right == Right::WriteRows)
+    }
+
+    /// Returns the limits of the token's writes to `branch`, or `None` if it has the write right.
+    pub(crate) fn find_row_rights(&self, branch: &str) -> Option<RowRights> {
+        if self.has_right(Right::Write, Some(branch)) {
+            None
+        } else if self.has_right(Right::WriteRows, Some(branch)) {
+            Some(RowRights { table_patterns: self.table_patterns.clone() })
+        } else {
+            Some(RowRights::default())
+        }
     }
 
     /// Returns whether the token has `right` on `branch`, or on every branch if that is `None`.
@@ -72,7 +108,11 @@ impl Principal {
             Some(branch) => format!("branch {branch:.256}"),
             None => "all branches (pattern *)".to_owned(),
         };
-        let right = format!("{right:?}").to_lowercase();
+        let right = match right {
+            Right::Read => "read",
+            Right::WriteRows | Right::Write => "write",
+            Right::Admin => "admin",
+        };
         let message = format!("token {} lacks the {right} right on {scope}", self.name);
         Err(Error::new(ErrorCode::Forbidden, message))
     }
@@ -88,10 +128,13 @@ mod tests {
             read: vec!["main".into()],
             write: vec!["agent/*".into()],
             admin: vec!["?".into()],
+            write_rows: vec!["notes".into(), "agent/a/b".into()],
+            tables: vec!["Note".into()],
         };
         let principal = Principal::new("agent", [0; 32], &grants);
         for (branch, expected) in [
             (Some("main"), Some(Right::Read)),
+            (Some("notes"), Some(Right::WriteRows)),
             (Some("main2"), None),
             (Some("agent/a/b"), Some(Right::Write)),
             (Some("agent"), None),
@@ -99,7 +142,7 @@ mod tests {
             (Some("x"), Some(Right::Admin)),
             (None, None),
         ] {
-            for right in [Right::Read, Right::Write, Right::Admin] {
+            for right in [Right::Read, Right::WriteRows, Right::Write, Right::Admin] {
                 let is_allowed = principal.has_right(right, branch);
                 assert_eq!(is_allowed, Some(right) <= expected, "{right:?} on {branch:?}");
             }

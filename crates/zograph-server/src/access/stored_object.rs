@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use bytes::Bytes;
 use tokio::time::sleep;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::{
@@ -15,15 +14,23 @@ const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 /// The content of such an object.
-pub(crate) trait StoredValue: Clone + PartialEq + Serialize + DeserializeOwned {
+pub(crate) trait StoredValue: Clone + PartialEq {
+    fn encode_bytes(&self) -> Bytes;
+
     /// Decodes the object `key`, of any supported format.
+    fn decode_bytes(key: &str, bytes: &[u8]) -> Result<Self, StoreError>;
+}
+
+/// The peer secret.
+impl StoredValue for [u8; 32] {
+    fn encode_bytes(&self) -> Bytes {
+        encode_object(self)
+    }
+
     fn decode_bytes(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
         decode_object(key, bytes)
     }
 }
-
-/// The peer secret.
-impl StoredValue for [u8; 32] {}
 
 /// Returns the decoded object and its ETag, or `None` if `key` does not exist.
 pub(crate) async fn read_optional_object<T: StoredValue>(
@@ -74,7 +81,7 @@ pub(super) async fn update_object_once<T: StoredValue, F: Future<Output = Result
             sleep(compute_backoff(store.runtime(), read_index / 2, MIN_BACKOFF, MAX_BACKOFF)).await;
             continue;
         }
-        match store.swap(key, encode_object(&updated), etag.as_ref()).await {
+        match store.swap(key, updated.encode_bytes(), etag.as_ref()).await {
             SwapOutcome::Applied(_) => return Ok(updated),
             SwapOutcome::Rejected => {}
             SwapOutcome::Throttled(error) | SwapOutcome::Unknown(error) => {

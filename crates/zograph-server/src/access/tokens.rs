@@ -7,13 +7,11 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use zograph_commit::{Error, ErrorCode, Node, Result, TOKENS_KEY};
-use zograph_store::{
-    Object, StoreError, boxed_future, decode_object, deserialize_counter, read_format_version,
-};
+use zograph_store::{Object, boxed_future};
 
 use super::change_records::{claim_write_id, is_removed, record_removal};
 use super::stored_object::{StoredValue, update_object_once};
-use super::{Grants, Principal};
+use super::{Grants, Principal, TokenAction, TokenAuditEntry, TokenAuditPage, TokenAuditRequest};
 
 const MAX_TOKEN_COUNT: usize = 10_000;
 const MAX_NAME_BYTES: usize = 128;
@@ -101,13 +99,14 @@ pub(super) fn build_revoked_error() -> Error {
     Error::new(ErrorCode::Unauthenticated, "the bearer token is unknown or revoked")
 }
 
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq)]
 pub(super) struct StoredTokens {
     /// Makes every body distinct. ETags are content hashes, so with a repeated body a delayed put
     /// could restore a revoked token.
-    #[serde(deserialize_with = "deserialize_counter")]
-    revision: u64,
+    pub(super) revision: u64,
     pub(super) by_name: BTreeMap<String, (SecretHash, Token)>,
+    /// The newest entries of the audit log.
+    pub(super) audit_page: TokenAuditPage,
 }
 
 impl StoredTokens {
@@ -131,37 +130,33 @@ impl StoredTokens {
     }
 }
 
-/// The layout of format 1, whose tokens have a name, grants and a time of creation.
-#[derive(Deserialize)]
-struct Format1Tokens {
-    #[serde(deserialize_with = "deserialize_counter")]
-    revision: u64,
-    by_name: BTreeMap<String, (SecretHash, String, Grants, String)>,
+fn convert_time(time_ms: u64) -> Timestamp {
+    Timestamp::from_millisecond(time_ms as i64).unwrap_or(Timestamp::MAX)
 }
 
-impl StoredValue for StoredTokens {
-    fn decode_bytes(key: &str, bytes: &[u8]) -> Result<Self, StoreError> {
-        if read_format_version(key, bytes)? > 1 {
-            return decode_object(key, bytes);
-        }
-        let Format1Tokens { revision, by_name } = decode_object(key, bytes)?;
-        let entries = by_name.into_iter().map(|(key, (hash, name, grants, created_at))| {
-            (key, (hash, Token { name, grants, created_at, expires_at: None }))
-        });
-        Ok(Self { revision, by_name: entries.collect() })
-    }
+fn create_audit_entry(
+    node: &Node,
+    caller: Option<&Principal>,
+    action: TokenAction,
+    token: &Token,
+) -> TokenAuditEntry {
+    let time = format!("{:.3}", convert_time(node.store().estimate_clock_ms()));
+    let author = caller.map(|caller| caller.name.to_string());
+    TokenAuditEntry { time, author, action, token: token.clone() }
 }
 
 async fn read_tokens(node: &Node) -> Result<StoredTokens> {
     StoredTokens::decode_optional(node.read_tokens_object().await?.0.as_ref())
 }
 
-/// Applies `edit`, which returns whether it changed the tokens. `first_read` is an earlier result of
-/// [`read_tokens`]. If `edit` adds the token `added_hash`, it is not repeated after that was removed.
+/// Applies `edit`, and logs `audit_entry` if it returns that it has changed the tokens. `first_read`
+/// is an earlier result of [`read_tokens`]. If `edit` adds the token `added_hash`, it is not repeated
+/// after that was removed.
 async fn edit_tokens(
     node: &Node,
     first_read: &StoredTokens,
     added_hash: Option<&SecretHash>,
+    audit_entry: &TokenAuditEntry,
     edit: impl Fn(&mut StoredTokens) -> Result<bool>,
 ) -> Result<()> {
     node.store_pending_tokens().await?;
@@ -180,7 +175,10 @@ async fn edit_tokens(
             return Ok(old);
         }
         let mut new = old.clone();
-        new.revision += u64::from(edit(&mut new)?);
+        if edit(&mut new)? {
+            new.revision += 1;
+            new.audit_page.add_entry(store, audit_entry.clone()).await?;
+        }
         for (name, (hash, _)) in &old.by_name {
             if !new.contains_token(name, hash) {
                 record_removal(store, hash).await?;
@@ -202,11 +200,16 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
         let message = format!("expires_in_s is {seconds}; it must be 1 to {MAX_LIFETIME_S}");
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
-    let is_valid_pattern = |(_, text): (_, &str)| (1..=MAX_PATTERN_BYTES).contains(&text.len());
+    let is_valid_pattern = |text: &str| (1..=MAX_PATTERN_BYTES).contains(&text.len());
     let grants = &request.grants;
-    if grants.list_patterns().count() > MAX_PATTERN_COUNT
-        || !grants.list_patterns().all(is_valid_pattern)
-    {
+    if grants.write_rows.is_empty() != grants.tables.is_empty() {
+        let message =
+            "`write_rows` and `tables` must be given together; `tables` limits no other right";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    let mut patterns = Vec::from_iter(grants.list_patterns().map(|(_, text)| text));
+    patterns.extend(grants.tables.iter().map(String::as_str));
+    if patterns.len() > MAX_PATTERN_COUNT || !patterns.into_iter().all(is_valid_pattern) {
         let message = format!(
             "grants must have at most {MAX_PATTERN_COUNT} patterns of 1 to {MAX_PATTERN_BYTES} bytes"
         );
@@ -240,7 +243,6 @@ pub(crate) async fn create_token(
     let (object, is_recorded) = node.read_tokens_object().await?;
     let first_read = StoredTokens::decode_optional(object.as_ref())?;
     let now_ms = node.store().estimate_max_clock_ms();
-    let convert_time = |ms: u64| Timestamp::from_millisecond(ms as i64).unwrap_or(Timestamp::MAX);
     let created_at = format!("{:.0}", convert_time(now_ms));
     let expires_at =
         expires_in_s.map(|seconds| format!("{:.3}", convert_time(now_ms + seconds * 1000)));
@@ -257,7 +259,8 @@ pub(crate) async fn create_token(
         );
         return Err(Error::new(ErrorCode::WriteIdReused, message));
     }
-    edit_tokens(node, &first_read, Some(&hash), |tokens| {
+    let entry = create_audit_entry(node, caller, TokenAction::CreateToken, &token);
+    edit_tokens(node, &first_read, Some(&hash), &entry, |tokens| {
         if tokens.contains_token(&name, &hash) {
             return Ok(false);
         }
@@ -280,7 +283,7 @@ pub(crate) async fn create_token(
     })
     .await
     .map_err(|error| explain_failed_creation(write_id.as_deref(), error))?;
-    tracing::info!(name, "token created");
+    tracing::info!(name, author = entry.author, "token created");
     if !is_recorded {
         node.record_tokens().await.map_err(|error| {
             let message = format!("{error}; token {name} is stored: revoke it and create it again");
@@ -304,7 +307,8 @@ pub(crate) async fn revoke_token(
     let Some((hash, token)) = &subject else {
         return Err(Error::new(ErrorCode::NotFound, format!("token {name:.128} does not exist")));
     };
-    edit_tokens(node, &first_read, None, |tokens| {
+    let entry = create_audit_entry(node, caller, TokenAction::RevokeToken, token);
+    edit_tokens(node, &first_read, None, &entry, |tokens| {
         // A token that was created under the same name in the meantime stays valid.
         if !tokens.contains_token(name, hash) {
             return Ok(false);
@@ -313,11 +317,21 @@ pub(crate) async fn revoke_token(
         Ok(tokens.by_name.remove(name).is_some())
     })
     .await?;
-    tracing::info!(name, "token revoked");
+    tracing::info!(name, author = entry.author, "token revoked");
     Ok(token.clone())
 }
 
 pub(crate) async fn list_tokens(node: &Node) -> Result<TokenList> {
     let tokens = read_tokens(node).await?.by_name.into_values().map(|(_, token)| token);
     Ok(TokenList { tokens: tokens.collect() })
+}
+
+pub(crate) async fn read_audit_page(
+    node: &Node,
+    request: TokenAuditRequest,
+) -> Result<TokenAuditPage> {
+    match request.cursor {
+        Some(cursor) => TokenAuditPage::read_page(node.store(), &cursor).await,
+        None => Ok(read_tokens(node).await?.audit_page),
+    }
 }

@@ -97,7 +97,17 @@ impl Caller {
         branch: &str,
         write_id: &mut Option<String>,
     ) -> Result<Database> {
-        let database = self.authorize_branch(Right::Write, branch)?;
+        self.authorize_branch(Right::Write, branch)?;
+        self.authorize_row_write(branch, write_id)
+    }
+
+    /// The same for a write whose result the committer checks against the caller's row rights.
+    pub(crate) fn authorize_row_write(
+        &self,
+        branch: &str,
+        write_id: &mut Option<String>,
+    ) -> Result<Database> {
+        let database = self.authorize_branch(Right::WriteRows, branch)?;
         let write_id = write_id.get_or_insert_with(|| database.generate_write_id());
         self.0.write.get_or_init(|| WriteIdentity {
             branch: format!("{branch:.256}"),
@@ -113,7 +123,11 @@ impl Caller {
         let Some(principal) = self.0.credential.get_principal().cloned() else {
             return database.clone();
         };
-        let database = database.with_author(principal.name.clone());
+        let mut database = database.with_author(principal.name.clone());
+        if principal.has_row_grants() {
+            let principal = principal.clone();
+            database = database.with_row_rights(move |branch| principal.find_row_rights(branch));
+        }
         database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 

@@ -129,7 +129,7 @@ fn authorize_merge(
 ) -> zograph::Result<zograph::Database> {
     match is_dry_run {
         true => caller.authorize_branch(Right::Read, branch),
-        false => caller.authorize_write(branch, write_id),
+        false => caller.authorize_row_write(branch, write_id),
     }
 }
 

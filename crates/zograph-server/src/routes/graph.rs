@@ -39,7 +39,7 @@ async fn commit_mutations(caller: Caller, mut body: JsonBody) -> JsonResult<Writ
     }
     if let Some(CommitTarget { branch }) = target {
         let name = branch.as_deref().unwrap_or(MAIN_BRANCH);
-        let database = caller.authorize_branch(Right::Write, name)?;
+        let database = caller.authorize_branch(Right::WriteRows, name)?;
         // The encoded payload has about half the size of its JSON.
         database
             .node()
@@ -47,7 +47,7 @@ async fn commit_mutations(caller: Caller, mut body: JsonBody) -> JsonResult<Writ
             .check_write_capacity(database.author(), body.get_length() / 2)?;
     }
     let mut request: CommitRequest = body.parse_value().await?;
-    let database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+    let database = caller.authorize_row_write(&request.branch, &mut request.write_id)?;
     Ok(Json(database.commit(request).await?))
 }
 
@@ -64,14 +64,15 @@ async fn read_rows(
 
 /// Decide whether a write ID is committed.
 ///
-/// After `not_committed` the ID can never commit, so the call needs the write right.
+/// After `not_committed` the ID can never commit, so the call needs the `write` or `write_rows` right.
 #[utoipa::path(post, path = "/v1/write-status", request_body = WriteStatusRequest,
     responses((status = 200, description = "The final status", body = WriteStatus)))]
 async fn get_write_status(
     caller: Caller,
     Json(request): Json<WriteStatusRequest>,
 ) -> JsonResult<WriteStatus> {
-    let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    let database =
+        caller.authorize_row_write(&request.branch, &mut Some(request.write_id.clone()))?;
     Ok(Json(database.get_write_status(request).await?))
 }
 

@@ -38,7 +38,7 @@ async fn upload_part(
     Query(upload): Query<UploadId>,
     body: axum::body::Body,
 ) -> JsonResult<UploadedPart> {
-    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    let database = caller.authorize_branch(Right::WriteRows, &upload.branch)?;
     let content = read_body(&caller, body).await?;
     Ok(Json(database.upload_part(&upload, content.into()).await?))
 }
@@ -50,7 +50,7 @@ async fn list_uploaded_parts(
     caller: Caller,
     Query(upload): Query<UploadId>,
 ) -> JsonResult<UploadedParts> {
-    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    let database = caller.authorize_branch(Right::WriteRows, &upload.branch)?;
     Ok(Json(database.list_uploaded_parts(&upload).await?))
 }
 
@@ -61,7 +61,7 @@ async fn delete_uploaded_parts(
     caller: Caller,
     Query(upload): Query<UploadId>,
 ) -> Result<StatusCode, ApiError> {
-    let database = caller.authorize_branch(Right::Write, &upload.branch)?;
+    let database = caller.authorize_branch(Right::WriteRows, &upload.branch)?;
     database.delete_uploaded_parts(&upload).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -76,7 +76,8 @@ async fn start_load(
     caller: Caller,
     Json(request): Json<UploadedLoadRequest>,
 ) -> Result<Response, ApiError> {
-    let database = caller.authorize_write(&request.branch, &mut Some(request.write_id.clone()))?;
+    let database =
+        caller.authorize_row_write(&request.branch, &mut Some(request.write_id.clone()))?;
     let memory = database.node().tables().memory();
     if let Some(import) = database.open_small_import(&request).await?
         && let Some(response) = import.commit_import().await?

@@ -3,13 +3,14 @@
 use std::sync::{Arc, LazyLock};
 
 use axum::http::StatusCode;
+use futures::future::join_all;
 use tokio::sync::Semaphore;
 use zograph::Database;
 use zograph::maintenance::{
-    BranchRequest, CollectRequest, CompactRequest, CreatePinRequest, JobAccepted, JobInfo,
-    ListJobsResponse, ListPinsRequest, ListPinsResponse, PinInfo, ReleasePinRequest,
-    RenewPinRequest, RetentionInfo, SetRetentionRequest, StartedJob, VerifyRequest,
-    VersionAtRequest, VersionAtResponse, parse_job_branch,
+    AuditRequest, AuditResponse, BranchRequest, CollectRequest, CompactRequest, CreatePinRequest,
+    JobAccepted, JobInfo, ListJobsResponse, ListPinsRequest, ListPinsResponse, PinInfo,
+    ReleasePinRequest, RenewPinRequest, RetentionInfo, SetRetentionRequest, StartedJob,
+    VerifyRequest, VersionAtRequest, VersionAtResponse, parse_job_branch,
 };
 use zograph_commit::ErrorCode;
 
@@ -37,6 +38,7 @@ pub(super) fn build_router() -> OpenApiRouter {
         .routes(routes!(renew_pin))
         .routes(routes!(get_retention, set_retention))
         .routes(routes!(find_version))
+        .routes(routes!(get_audit_log))
 }
 
 fn authorize_admin(caller: &Caller, branch: &str, all_branches: bool) -> zograph::Result<Database> {
@@ -53,18 +55,21 @@ fn get_job_right(job: &JobInfo) -> Right {
         _ if job.covers_all_branches => Right::Admin,
         "compact" | "gc" | "verify" => Right::Admin,
         _ if job.is_dry_run => Right::Read,
-        _ => Right::Write,
+        _ => Right::WriteRows,
     }
 }
 
-/// Fails unless the caller could have started `job`.
-fn check_job_rights(caller: &Caller, job: &JobInfo) -> zograph::Result<()> {
+/// Fails unless the caller could have started `job`. With row rights, it must have done so.
+async fn check_job_rights(caller: &Caller, job: &JobInfo) -> zograph::Result<()> {
     let Some(principal) = caller.get_principal() else { return Ok(()) };
     let branch = (!job.covers_all_branches).then_some(job.branch.as_str());
     principal.check_right(get_job_right(job), branch)?;
     if job.source.as_deref().is_some_and(|source| !principal.has_right(Right::Read, Some(source))) {
         let message = format!("token {} lacks the read right on the job's source", principal.name);
         return Err(zograph::Error::new(ErrorCode::Forbidden, message));
+    }
+    if get_job_right(job) == Right::WriteRows {
+        caller.get_filtered_database().check_job_owner(&job.job_id).await?;
     }
     Ok(())
 }
@@ -79,7 +84,7 @@ async fn authorize_job(
     let branch = parse_job_branch(job_id).unwrap_or_else(|_| zograph::get_main_branch());
     let database = caller.authorize_branch(right, &branch)?;
     let job = database.get_job(job_id).await?;
-    check_job_rights(caller, &job)?;
+    check_job_rights(caller, &job).await?;
     Ok((database, job))
 }
 
@@ -142,7 +147,14 @@ async fn list_jobs(
 ) -> JsonResult<ListJobsResponse> {
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
     let mut response = database.list_jobs(request).await?;
-    response.jobs.retain(|job| check_job_rights(&caller, job).is_ok());
+    let checks = join_all(response.jobs.iter().map(|job| check_job_rights(&caller, job))).await;
+    for (job, check) in std::mem::take(&mut response.jobs).into_iter().zip(checks) {
+        match check {
+            Ok(()) => response.jobs.push(job),
+            Err(error) if error.code == ErrorCode::Forbidden => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
     Ok(Json(response))
 }
 
@@ -157,7 +169,7 @@ async fn get_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobIn
 #[utoipa::path(delete, path = "/v1/jobs/{job_id}", params(("job_id" = String, Path)),
     responses((status = 200, description = "The job's final status", body = JobInfo)))]
 async fn cancel_job(caller: Caller, Path(job_id): Path<String>) -> JsonResult<JobInfo> {
-    let (database, _) = authorize_job(&caller, Right::Write, &job_id).await?;
+    let (database, _) = authorize_job(&caller, Right::WriteRows, &job_id).await?;
     Ok(Json(database.cancel_job(&job_id).await?))
 }
 
@@ -241,4 +253,15 @@ async fn find_version(
     let database = caller.authorize_branch(Right::Read, &request.branch)?;
     let version = database.resolve_time(&request.branch, &request.time).await?;
     Ok(Json(VersionAtResponse { version }))
+}
+
+/// List the changes of a branch's tags and retention with their authors, newest first.
+#[utoipa::path(get, path = "/v1/audit", params(AuditRequest),
+    responses((status = 200, description = "One page of changes", body = AuditResponse)))]
+async fn get_audit_log(
+    caller: Caller,
+    Query(request): Query<AuditRequest>,
+) -> JsonResult<AuditResponse> {
+    let database = caller.authorize_branch(Right::Read, &request.branch)?;
+    Ok(Json(database.get_audit_log(request).await?))
 }

@@ -32,7 +32,7 @@ async fn run_query(
     caller.record_query(&request.query);
     let mut database = caller.authorize_branch(Right::Read, &request.branch)?;
     if !request.read_only && is_write_statement(&request.query, database.store().runtime()).await? {
-        database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+        database = caller.authorize_row_write(&request.branch, &mut request.write_id)?;
     }
     Ok(Json(database.query(request).await?))
 }
@@ -51,7 +51,7 @@ async fn run_transaction(
     request.statements.first().inspect(|statement| caller.record_query(&statement.query));
     let mut database = caller.authorize_branch(Right::Read, &request.branch)?;
     if request.is_write(database.store().runtime()).await? {
-        database = caller.authorize_write(&request.branch, &mut request.write_id)?;
+        database = caller.authorize_row_write(&request.branch, &mut request.write_id)?;
     }
     Ok(Json(database.run_transaction(request).await?))
 }

@@ -1,10 +1,15 @@
 //! Token management, which needs the admin right on all branches.
 
 use super::{Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
-use crate::access::{self, CreateTokenRequest, CreatedToken, RevokeTokenRequest, Token, TokenList};
+use crate::access::{
+    self, CreateTokenRequest, CreatedToken, RevokeTokenRequest, Token, TokenAuditPage,
+    TokenAuditRequest, TokenList,
+};
 
 pub(super) fn build_router() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(create_token, list_tokens, revoke_token))
+    OpenApiRouter::new()
+        .routes(routes!(create_token, list_tokens, revoke_token))
+        .routes(routes!(get_token_audit_log))
 }
 
 /// Create a bearer token.
@@ -43,4 +48,15 @@ async fn revoke_token(
     database.node().check_database().await?;
     let result = access::revoke_token(database.node(), caller.get_principal(), request).await;
     Ok(Json(result.map_err(|error| caller.add_token_write_id(error))?))
+}
+
+/// List the creations and revocations of tokens with their authors, newest first.
+#[utoipa::path(get, path = "/v1/tokens/audit", params(TokenAuditRequest),
+    responses((status = 200, description = "One page of changes", body = TokenAuditPage)))]
+async fn get_token_audit_log(
+    caller: Caller,
+    Query(request): Query<TokenAuditRequest>,
+) -> JsonResult<TokenAuditPage> {
+    let database = caller.authorize_all_branches(Right::Admin)?;
+    Ok(Json(access::read_audit_page(database.node(), request).await?))
 }

@@ -62,10 +62,8 @@ fn build_minimal_value(document: &Value, schema: &Value) -> Value {
     }
 }
 
-#[tokio::test]
-async fn token_without_grants_is_forbidden_on_every_endpoint() {
-    let (open, server) = start_open_and_protected_servers().await;
-    let token = create_token(&open, "nobody", json!({})).await;
+/// Sends a minimal request to every endpoint, and lists those that do not answer 403, with the status.
+async fn list_allowed_endpoints(server: &TestServer, token: &str) -> Vec<String> {
     let document = server.get_json("/openapi.json").await.into_success();
     let mut allowed = Vec::new();
     for (path, item) in document["paths"].as_object().unwrap() {
@@ -81,10 +79,44 @@ async fn token_without_grants_is_forbidden_on_every_endpoint() {
             {
                 request = request.json(&build_minimal_value(&document, schema));
             }
-            let status = request.bearer_auth(&token).send().await.unwrap().status().as_u16();
+            let status = request.bearer_auth(token).send().await.unwrap().status().as_u16();
             allowed.extend((status != 403).then(|| format!("{method} {path} {status}")));
         }
     }
+    allowed
+}
+
+#[tokio::test]
+async fn row_rights_add_only_the_endpoints_that_write_rows() {
+    let (open, server) = start_open_and_protected_servers().await;
+    let mut endpoint_sets = Vec::new();
+    for (name, grants) in
+        [("reader", json!({"read": ["*"]})), ("bot", json!({"write_rows": ["*"], "tables": ["*"]}))]
+    {
+        let allowed =
+            list_allowed_endpoints(&server, &create_token(&open, name, grants).await).await;
+        let endpoints = allowed.iter().map(|text| text.rsplit_once(' ').unwrap().0.to_owned());
+        endpoint_sets.push(std::collections::BTreeSet::from_iter(endpoints));
+    }
+    let expected = [
+        "delete /v1/jobs/{job_id}",
+        "delete /v1/uploads",
+        "get /v1/uploads",
+        "post /v1/commit",
+        "post /v1/loads",
+        "post /v1/merge",
+        "post /v1/revert",
+        "post /v1/uploads",
+        "post /v1/write-status",
+    ];
+    assert_eq!(Vec::from_iter(endpoint_sets[1].symmetric_difference(&endpoint_sets[0])), expected);
+}
+
+#[tokio::test]
+async fn token_without_grants_is_forbidden_on_every_endpoint() {
+    let (open, server) = start_open_and_protected_servers().await;
+    let token = create_token(&open, "nobody", json!({})).await;
+    let allowed = list_allowed_endpoints(&server, &token).await;
     assert_eq!(allowed, ["get /metrics 200", "get /readyz 200", "get /v1/branches 200"]);
     let request = server.build_request(Method::GET, "/v1/branches").bearer_auth(&token);
     assert_eq!(send_request(request).await.into_success()["branches"], json!([]));

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::unwrap_used)]
 
 mod access;
+mod audit;
 mod backend;
 mod branches;
 mod cluster;
@@ -17,6 +18,7 @@ mod operations;
 mod outage;
 mod outage_deadlines;
 mod revocation;
+mod row_rights;
 mod start_up;
 mod stream_errors;
 mod support;

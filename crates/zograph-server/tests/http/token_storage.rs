@@ -134,6 +134,29 @@ async fn tokens_of_format_1_never_expire_and_survive_an_edit() {
     assert_eq!(json!([token["created_at"], token["expires_at"]]), json!([created_at, null]));
 }
 
+#[tokio::test(start_paused = true)]
+async fn tokens_and_write_ids_of_format_2_keep_their_meaning() {
+    let (service, store) = open_service().await;
+    let (hash, expires_at) = (*blake3::hash(b"zg_old").as_bytes(), "2999-01-01T00:00:00.000Z");
+    let grants = (vec!["main"], vec!["agent/*"], vec!["own"]);
+    let token = (hash, ("old", grants, "2026-01-01T00:00:00Z", Some(expires_at)));
+    let stored = encode_object_in_format(2, &(1u64, vec![("old", &token)]));
+    store.put_once(TOKENS_KEY, stored).await.unwrap();
+    let digest = *blake3::hash(&encode_object_in_format(2, &("revoke", "old"))).as_bytes();
+    let claim = encode_object_in_format(2, &(digest, Some(&token)));
+    store.put_once(&format!("access/writes/{}", blake3::hash(b"w")), claim).await.unwrap();
+    call_service(&service, "/v1/log", Value::Null, Some("zg_old")).await.into_success();
+    create_reader(&service).await;
+    let list = call_service(&service, "/v1/tokens", Value::Null, None).await.into_success();
+    let listed = &list["tokens"][0];
+    let expected = json!({"read": ["main"], "write": ["agent/*"], "admin": ["own"]});
+    assert_eq!((&listed["grants"], &listed["expires_at"]), (&expected, &json!(expires_at)));
+    let request = axum::http::Request::delete("/v1/tokens?name=old&write_id=w");
+    let reply =
+        crate::support::send_to_service(&service, request.body(Default::default()).unwrap());
+    assert_eq!(reply.await.into_success(), *listed);
+}
+
 /// Replaces the byte at `index` by `replacement`, and sends requests that decode the list.
 async fn check_damage(index: Index, replacement: Vec<u8>, recomputes_checksum: bool) {
     let (service, store) = open_service().await;

@@ -239,6 +239,10 @@ impl Database {
     /// Commits the tables and rows of an earlier version of a branch as its next version.
     #[boxed_future]
     pub async fn restore_version(&self, request: RestoreRequest) -> Result<WriteResponse> {
+        // The committer would accept a restore that changes only permitted tables.
+        if let Some(rights) = self.find_row_rights(&request.branch) {
+            return Err(rights.create_error("restores the branch", None));
+        }
         let RestoreRequest { branch, version, tag, expected_version, write_id, message, metadata } =
             request;
         let options = self.prepare_write(

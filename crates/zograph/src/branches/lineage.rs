@@ -19,7 +19,7 @@ use crate::history::Revision;
 
 /// Holds the [`Lineage`], one row for each foreign incarnation of the version vector, those of
 /// [`MERGED_PREFIX`], and those of `source_commits`.
-pub(super) const LINEAGE_TREE: TreeId = TreeId(17);
+pub(crate) const LINEAGE_TREE: TreeId = TreeId(17);
 /// Holds, by table ID and key, the rows that an adopting merge reapplied over its origin.
 pub(super) const DIVERGENCE_TREE: TreeId = TreeId(18);
 

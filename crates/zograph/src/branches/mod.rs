@@ -27,6 +27,7 @@ mod state;
 mod tags;
 mod working_set;
 
+pub(crate) use self::lineage::LINEAGE_TREE;
 pub use api::*;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

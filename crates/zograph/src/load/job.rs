@@ -123,6 +123,7 @@ async fn prepare_with_progress<T>(
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
+        self.check_input_tables().await?;
         let write_id = self.options.write_id.clone();
         let request = JobRequest { write_id, timeout: JOB_TIMEOUT, ..JobRequest::new("load") };
         self.database.open_write_job(&self.options.branch, request).await

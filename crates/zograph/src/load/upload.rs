@@ -144,8 +144,11 @@ pub struct UploadedLoad {
 }
 
 impl UploadId {
-    fn get_prefix(&self) -> String {
-        let name = serde_json::json!([self.branch, self.write_id]).to_string();
+    /// A restricted `database` has prefixes of its own, so it cannot reach another client's parts.
+    fn get_prefix(&self, database: &Database) -> String {
+        let mut fields = vec![self.branch.as_str(), &self.write_id];
+        fields.extend(database.find_owner(&self.branch));
+        let name = serde_json::json!(fields).to_string();
         format!("{UPLOAD_PREFIX}{:.32}/", blake3::hash(name.as_bytes()).to_hex().as_str())
     }
 }
@@ -228,7 +231,7 @@ impl Database {
         }
         let part_id = PartId::from_content(&content);
         let nonce = self.store().runtime().generate_u128();
-        let key = format!("{}{part_id}-{nonce:032x}", upload.get_prefix());
+        let key = format!("{}{part_id}-{nonce:032x}", upload.get_prefix(self));
         self.store().put_immutable(&key, content).await?;
         Ok(UploadedPart { part_id })
     }
@@ -236,7 +239,7 @@ impl Database {
     /// Lists the stored parts of `upload`, so that an interrupted client can skip them.
     #[boxed_future]
     pub async fn list_uploaded_parts(&self, upload: &UploadId) -> Result<UploadedParts> {
-        let objects = self.store().list(&upload.get_prefix()).await?;
+        let objects = self.store().list(&upload.get_prefix(self)).await?;
         let (part_ids, mut listed_ids) =
             (objects.iter().filter_map(parse_part_id), BTreeSet::new());
         Ok(UploadedParts { part_ids: part_ids.filter(|id| listed_ids.insert(*id)).collect() })
@@ -246,7 +249,7 @@ impl Database {
     #[boxed_future]
     pub async fn delete_uploaded_parts(&self, upload: &UploadId) -> Result<()> {
         self.node().check_database().await?;
-        let mut objects = self.store().list(&upload.get_prefix()).await?;
+        let mut objects = self.store().list(&upload.get_prefix(self)).await?;
         objects.retain(|object| parse_part_id(object).is_some());
         let deletion = self.store().delete(objects.into_iter().map(|object| object.key).collect());
         deletion.await.map_err(|error| {
@@ -339,7 +342,7 @@ impl LoadWrite {
             }
         }
         let (store, upload) = (self.database.store(), self.get_upload_id());
-        let objects = store.list(&upload.get_prefix()).await?;
+        let objects = store.list(&upload.get_prefix(&self.database)).await?;
         let sizes: BTreeMap<_, _> =
             objects.iter().filter_map(|part| Some((parse_part_id(part)?, part.size))).collect();
         let mut digests = Vec::new();
@@ -351,7 +354,7 @@ impl LoadWrite {
                 });
             if needs_hashing {
                 let hasher = SharedHasher::default();
-                let mut parts = stream_parts(store, &upload, part_ids.clone()).boxed();
+                let mut parts = stream_parts(&self.database, &upload, part_ids.clone()).boxed();
                 while let Some(content) = parts.try_next().await? {
                     hasher.update(&content);
                 }
@@ -386,8 +389,7 @@ impl UploadedLoad {
                         .map_err(create_spill_error)?,
                 );
             }
-            let files =
-                download_parts(database.store(), &upload, &inputs, files, &progress).await?;
+            let files = download_parts(&database, &upload, &inputs, files, &progress).await?;
             let mut inputs = inputs.into_iter().zip(files).map(|(input, file)| {
                 let UploadedInput { table, name, options, .. } = input;
                 (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
@@ -413,11 +415,11 @@ impl UploadedLoad {
 
 /// Returns the content of each of `part_ids`, in order.
 pub(super) fn stream_parts(
-    store: &Store,
+    database: &Database,
     upload: &UploadId,
     part_ids: Vec<PartId>,
 ) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
-    let (store, prefix) = (store.clone(), upload.get_prefix());
+    let (store, prefix) = (database.store().clone(), upload.get_prefix(database));
     let start_downloads = async move {
         let mut objects = store.list(&prefix).await?;
         // The newest object of each part is the last to expire.
@@ -450,19 +452,24 @@ async fn download_part(store: Store, part_id: PartId, key: Option<String>) -> Re
 
 /// Appends the parts of each input to its file, and returns the files rewound.
 async fn download_parts(
-    store: &Store,
+    database: &Database,
     upload: &UploadId,
     inputs: &[UploadedInput],
     mut files: Vec<File>,
     progress: &LoadProgress,
 ) -> Result<Vec<File>> {
     let part_ids = inputs.iter().flat_map(|input| input.part_ids.clone()).collect();
-    let mut parts = stream_parts(store, upload, part_ids).boxed();
+    let mut parts = stream_parts(database, upload, part_ids).boxed();
     for (index, input) in inputs.iter().enumerate() {
         for _ in &input.part_ids {
             let content = parts.try_next().await?.unwrap_or_default();
             let append_part = move || files[index].write_all(&content).map(|()| files);
-            files = store.runtime().run_blocking(append_part).await.map_err(create_spill_error)?;
+            files = database
+                .store()
+                .runtime()
+                .run_blocking(append_part)
+                .await
+                .map_err(create_spill_error)?;
             progress.add_completed(PART_BYTES as u64);
         }
     }

@@ -96,6 +96,23 @@ impl LoadWrite {
         compute_digest([content, self.requested_guards.clone()].concat())
     }
 
+    /// Refuses an input of a table that the author may not change, unless the write ID is decided.
+    pub(super) async fn check_input_tables(&self) -> Result<()> {
+        let Self { database, options, .. } = self;
+        if let LoadIdentity::Tables(inputs, _) = &*self.identity
+            && let Some(rights) = database.find_row_rights(&options.branch)
+            && let Err(error) = inputs.iter().try_for_each(|(table, _)| rights.check_table(table))
+            && database
+                .get_branch(&options.branch)?
+                .find_write(options.get_write_id())
+                .await?
+                .is_none()
+        {
+            return Err(error);
+        }
+        Ok(())
+    }
+
     /// Sends `payload` once, without a job.
     pub(super) async fn submit_commit(
         &self,

@@ -147,11 +147,26 @@ impl Database {
         describe_job(&branch, id, status).await
     }
 
+    /// Fails if this handle has [row rights](Self::with_row_rights) on the job's branch, and its author
+    /// has not started the job.
+    #[boxed_future]
+    pub async fn check_job_owner(&self, job_id: &str) -> Result<()> {
+        let (name, id) = JobId::parse_text(job_id)?;
+        let Some(author) = self.find_owner(name.as_str()) else { return Ok(()) };
+        if self.get_branch(name.as_str())?.find_job_owner(id).await?.as_deref() == Some(author) {
+            return Ok(());
+        }
+        let message =
+            format!("{author} has not started the job, and lacks the write right on branch {name}");
+        Err(Error::new(ErrorCode::Forbidden, message))
+    }
+
     /// Aborts a job unless it has ended, and returns its final status. The write ID of an aborted
     /// job is fenced.
     #[boxed_future]
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
+        self.check_job_owner(job_id).await?;
         self.get_branch(name.as_str())?.abort_job(id).await?;
         self.get_job(job_id).await.map_err(|error| match error.code {
             ErrorCode::NotFound => error,

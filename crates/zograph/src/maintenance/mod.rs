@@ -1,6 +1,7 @@
 //! Jobs, pins, retention, compaction, garbage collection, verification and backups.
 
 mod api;
+mod audit;
 mod backup;
 mod collection;
 mod compaction;
@@ -11,6 +12,7 @@ mod retention;
 mod verification;
 
 pub use api::*;
+pub use audit::{AuditAction, AuditEntry, AuditRequest, AuditResponse};
 pub use compaction::MAX_COMPACTION_PARALLELISM;
 pub use jobs::{StartedJob, parse_job_branch};
 pub(crate) use jobs::{format_merge_job_kind, parse_job_kind};

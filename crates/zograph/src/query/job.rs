@@ -52,6 +52,9 @@ impl Database {
                 statement.get_new_index(),
             ) {
                 (Err(WriteError::Refused(error)), Some(index)) if error.needs_new_plan() => {
+                    if let Some(rights) = self.find_row_rights(&options.branch) {
+                        return Err(rights.create_schema_error(&index.table));
+                    }
                     JobKind::Index(index.clone(), expected_version)
                 }
                 (Err(WriteError::Refused(error)), None)

@@ -225,12 +225,16 @@ pub(super) async fn run_update_job(
     let NodeOptions { max_logged_commit_bytes, thread_pools, .. } = database.node().options();
     let max_buffered_bytes = BUFFERED_COMMIT_COUNT * max_logged_commit_bytes;
     let runtime = thread_pools.as_ref().map_or(database.store().runtime(), |it| &it.evaluations);
+    let rights = database.find_row_rights(&options.branch);
     let (mut rebase, mut base) = (Rebase::new(database, options), job.base().clone());
     loop {
         let (shared_job, statement) = (Arc::clone(job), statement_payload.slice(1..));
         let preparation =
             PreparedUpdate::prepare(shared_job, base.clone(), statement, max_buffered_bytes);
         let update = job.prepare_write(runtime.spawn(preparation)).await?;
+        if let Some(rights) = &rights {
+            update.table_names.iter().try_for_each(|name| rights.check_table(name))?;
+        }
         let mut policy = UpdateJob {
             update,
             job: Arc::clone(job),

@@ -65,6 +65,7 @@ impl Database {
         };
         let buffer_bytes = buffer_bytes.min(memory.get_max_bytes(MemoryClass::Job) / 2);
         let _reservation = memory.try_reserve(MemoryClass::Job, buffer_bytes)?;
+        let request = JobRequest { owner: self.find_owner(branch).map(str::to_owned), ..request };
         Ok(match self.get_branch(branch)?.open_job(request).await? {
             JobStart::Opened(job) => Some(WriteJob {
                 database: self.clone(),

@@ -26,5 +26,6 @@ mod read_progress;
 mod reads;
 mod rebases;
 mod receipts;
+mod row_rights;
 mod row_updates;
 mod schema_merges;

@@ -14,6 +14,7 @@ use super::{
     conflicts::Conflicts,
     run_buffer::{RunBuffer, TreeWrites, UNIT_TREE},
 };
+use crate::RowRights;
 use crate::branches::lineage::{DIVERGENCE_TREE, encode_divergence_key};
 
 /// The pages that are merged at once, each on a thread.
@@ -70,7 +71,12 @@ fn merge_page(
 
 impl MergePlan {
     /// Merges all changes of `side` into `runs`, and checks the constraints of the result.
-    pub(super) async fn write_runs(&mut self, side: &SideChanges<'_>, job: &Job) -> Result<()> {
+    pub(super) async fn write_runs(
+        &mut self,
+        side: &SideChanges<'_>,
+        job: &Job,
+        rights: Option<&RowRights>,
+    ) -> Result<()> {
         let tables = side.kept.snapshot.tables();
         let (runtime, mut buffer) = (tables.store().runtime(), RunBuffer::new(tables, job.namer()));
         let (mut row_count, mut identical_row_count, mut deleting_tables) = (0, 0, BTreeSet::new());
@@ -102,6 +108,9 @@ impl MergePlan {
                     merges.push_back((task, byte_count));
                 } else if let Some((merge, _)) = merges.pop_front() {
                     let page: MergedPage = merge.await?;
+                    if let Some(rights) = rights.filter(|_| page.is_target_changed) {
+                        rights.check_table(&table.name)?;
+                    }
                     row_count += page.row_count;
                     identical_row_count += page.identical_row_count;
                     is_target_changed |= page.is_target_changed;

@@ -63,6 +63,10 @@ impl Merge {
         self.branches = MergedBranches::from_states(states);
         self.merge_schemas(states, &mut plan).await?;
         plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
+        let rights = database.find_row_rights(&self.options.branch).filter(|_| !self.is_dry_run);
+        rights.iter().try_for_each(|it| it.check_schema(&plan.target_schema, &plan.schema))?;
+        // An adoption replaces every table, which row rights never allow.
+        let may_adopt = may_adopt && rights.is_none();
         let mut side = self.select_kept_side(database, states, &mut plan, may_adopt).await?;
         let is_adopting = side.kept_side == KeptSide::Source;
         let conflicts = self.create_conflicts(&plan, Some(side.kept_side));
@@ -89,7 +93,7 @@ impl Merge {
             Some(tables) => plan.tables = tables,
             None => {
                 let job = self.open_job().await?;
-                job.prepare_write(plan.write_runs(&side, job)).await?;
+                job.prepare_write(plan.write_runs(&side, job, rights.as_ref())).await?;
             }
         }
         if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {

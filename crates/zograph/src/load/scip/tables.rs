@@ -157,6 +157,9 @@ impl LoadWrite {
         name: &str,
         owner: &OwnerDefinition,
     ) -> Result<()> {
+        if let Some(rights) = self.database.find_row_rights(&self.options.branch) {
+            return Err(rights.create_schema_error(name));
+        }
         let (table, files) = (schema.get_table(name)?, schema.get_table(&owner.table)?);
         let column = table.columns[table.get_column_position(&owner.column)?].id;
         let declared = TableSchema {

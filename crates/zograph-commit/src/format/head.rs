@@ -139,6 +139,14 @@ impl fmt::Display for Epoch {
     }
 }
 
+impl Epoch {
+    /// The inverse of its `Display` form.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (sequence, nonce) = text.split_once('-')?;
+        Some(Self { sequence: sequence.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
+    }
+}
+
 impl StoredHead {
     /// Decodes the object at `key`.
     pub fn decode(key: &str, bytes: Bytes, etag: ETag) -> Result<Self, StoreError> {

@@ -41,6 +41,11 @@ pub(crate) enum Section {
     Archived,
 }
 
+impl NameEntry {
+    /// Keeps a name active for good, because the sequence of its head has gone back.
+    pub(crate) const RESTORED_SEQUENCE: u64 = u64::MAX;
+}
+
 impl NameState {
     pub(crate) fn get_section(self) -> Section {
         match self {

@@ -1,5 +1,6 @@
 //! Keeps the entry of a name in the catalog active while its log can grow.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -10,6 +11,9 @@ use crate::Result;
 use crate::format::{Epoch, Head, NameEntry, NameState, Role, decode_row};
 use crate::name_witness::Witness;
 use crate::operations::Deactivation;
+
+/// More than a new epoch puts under one prefix before its check lists that prefix.
+const RESTORE_CHECK_INTENT_COUNT: usize = 16;
 
 impl HeadTracker {
     /// Records that `epoch` starts on a live branch, whose entry is active already.
@@ -28,6 +32,25 @@ impl HeadTracker {
         if !is_activated() {
             self.update_entry(sequence, NameState::Active).await?;
             self.activated_sequence.fetch_max(sequence, Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Activates the entry if the head has been put back to an earlier state, which an intent of an
+    /// epoch that the head does not continue shows. The entry may then describe a later deletion.
+    pub(crate) async fn activate_if_restored(self: Arc<Self>, epoch: Epoch) -> Result<()> {
+        // The first intents of all epochs have one prefix, and are in the order of the epochs.
+        let start = self.scope.name().format_intent_key(Epoch { nonce: 0, ..epoch }, 0);
+        let prefix = start.trim_end_matches(|character| character != '/');
+        let intents =
+            self.scope.store().list_page(prefix, Some(&start), RESTORE_CHECK_INTENT_COUNT).await?;
+        let parse_epoch = |key: &str| Epoch::parse(key.strip_prefix(prefix)?.rsplit_once('-')?.0);
+        if let Some(other) =
+            intents.iter().filter_map(|it| parse_epoch(&it.key)).find(|it| *it != epoch)
+            && let Some(stored) = self.read_head().await?
+            && stored.head.descends_from(other.sequence, other) == Some(false)
+        {
+            return self.update_entry(NameEntry::RESTORED_SEQUENCE, NameState::Active).await;
         }
         Ok(())
     }

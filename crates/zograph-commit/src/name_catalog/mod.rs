@@ -138,37 +138,49 @@ impl Node {
         main.submit(Request::Names(NameOperation::Complete)).await.map(drop)
     }
 
-    /// Returns whether the catalog hides records of `name`, as it can after `main` alone has been
-    /// restored to an earlier state.
+    /// If the catalog hides records of `name`, returns the sequence of an activation that replaces its
+    /// entry. That happens after `main` alone, or the name alone, has been restored to an earlier state.
     #[boxed_future]
-    async fn has_hidden_records(&self, name: &str) -> Result<bool> {
-        let stored = self.get_branch(name)?.read_head().await?;
-        let position = stored.map_or(0, |stored| stored.head.state.position);
-        if name == MAIN_BRANCH || position == 0 {
-            return Ok(false);
-        }
-        let check_entry = |snapshot: Snapshot| async move {
-            Ok(match snapshot.find_name_entry(name).await?.map(|entry| entry.state) {
-                Some(NameState::Active) => false,
-                Some(
-                    NameState::Deleted { position: end, .. }
-                    | NameState::Archived { position: end },
-                ) => end < position,
-                None => snapshot.has_complete_catalog().await?,
-            })
+    async fn find_repair_sequence(&self, name: &str) -> Result<Option<u64>> {
+        let branch = self.get_branch(name)?;
+        let stored = branch.read_head().await?;
+        let Some(stored) = stored.filter(|it| name != MAIN_BRANCH && it.head.state.position > 0)
+        else {
+            return Ok(None);
         };
-        self.get_branch(MAIN_BRANCH)?.read_system_trees(check_entry).await
+        let read_entry = |snapshot: Snapshot| async move {
+            match snapshot.find_name_entry(name).await? {
+                None => Ok((None, snapshot.has_complete_catalog().await?)),
+                entry => Ok((entry, true)),
+            }
+        };
+        let (entry, is_complete) =
+            self.get_branch(MAIN_BRANCH)?.read_system_trees(read_entry).await?;
+        let head = &stored.head;
+        let Some(entry) = entry else { return Ok(is_complete.then_some(head.epoch.sequence)) };
+        let (NameState::Deleted { position, .. } | NameState::Archived { position }) = entry.state
+        else {
+            return Ok(None);
+        };
+        if head.sequence < entry.sequence {
+            // The name may have been deactivated since the read of `head`.
+            let is_restored = branch.read_existing_head().await?.head.sequence < entry.sequence;
+            return Ok(is_restored.then_some(NameEntry::RESTORED_SEQUENCE));
+        }
+        let sequence = Some(head.epoch.sequence).filter(|sequence| *sequence > entry.sequence);
+        let is_hidden = head.state.position != position || head.state.control.is_live;
+        Ok(is_hidden.then_some(sequence.unwrap_or(NameEntry::RESTORED_SEQUENCE)))
+    }
+
+    async fn has_hidden_records(&self, name: &str) -> Result<bool> {
+        Ok(self.find_repair_sequence(name).await?.is_some())
     }
 
     /// Activates the entry of `name` if it hides records of that name.
     #[boxed_future]
     pub async fn repair_name_entry(&self, name: &str) -> Result<()> {
-        if !self.has_hidden_records(name).await? {
-            return Ok(());
-        }
-        let branch = self.get_branch(name)?;
-        let epoch = branch.read_existing_head().await?.head.epoch;
-        branch.0.heads.update_entry(epoch.sequence, NameState::Active).await
+        let Some(sequence) = self.find_repair_sequence(name).await? else { return Ok(()) };
+        self.get_branch(name)?.0.heads.update_entry(sequence, NameState::Active).await
     }
 
     /// Fails with `Damaged` if the catalog hides records of `branch`.

@@ -158,6 +158,11 @@ impl Router {
             let activation = async move { drop(heads.ensure_activation(epoch.sequence).await) };
             self.scope.runtime().spawn(activation).detach();
         }
+        if observed.is_some() && !self.heads.is_main() {
+            // After a failure, the next epoch checks again, and `verify` reports the entry.
+            let check = self.heads.clone().activate_if_restored(epoch);
+            self.scope.runtime().spawn(async move { drop(check.await) }).detach();
+        }
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());
         self.role.install_committer(committer.clone());
         match recovery.zip(observed) {

@@ -125,15 +125,10 @@ async fn delete_from_same_history(roots: &Roots, objects: &[ObjectInfo]) -> Resu
     Ok(branch.store().delete(objects.iter().map(|object| object.key.clone()).collect()).await?)
 }
 
-fn parse_epoch(text: &str) -> Option<Epoch> {
-    let (sequence, nonce) = text.split_once('-')?;
-    Some(Epoch { sequence: sequence.parse().ok()?, nonce: u64::from_str_radix(nonce, 16).ok()? })
-}
-
 /// `None` for a key that no committer writes.
 pub(crate) fn parse_intent_key(name: &BranchName, key: &str) -> Option<IntentId> {
     let (epoch, number) = key.rsplit_once('/')?.1.rsplit_once('-')?;
-    let (epoch, number) = (parse_epoch(epoch)?, number.parse().ok()?);
+    let (epoch, number) = (Epoch::parse(epoch)?, number.parse().ok()?);
     (name.format_intent_key(epoch, number) == key).then_some(IntentId::new(epoch, number))
 }
 
@@ -141,7 +136,7 @@ pub(crate) fn parse_intent_key(name: &BranchName, key: &str) -> Option<IntentId>
 fn parse_submission_key(branch: &Branch, key: &str) -> Option<Epoch> {
     let mut segments = key.rsplit('/');
     let nonce = u64::from_str_radix(segments.next()?, 16).ok()?;
-    let epoch = parse_epoch(segments.next()?)?;
+    let epoch = Epoch::parse(segments.next()?)?;
     (format!("{}{nonce:016x}", branch.name().format_inbox_prefix(epoch)) == key).then_some(epoch)
 }
 

@@ -260,3 +260,31 @@ async fn a_collection_leaves_a_witness_for_each_branch_and_one_for_all_deleted_n
     writer.collect_all().await;
     assert_eq!(cluster.list_keys("name-witnesses/").len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_is_put_back_to_before_its_deletion_is_entered_by_a_commit_or_a_collection() {
+    for has_commit in [true, false] {
+        let (cluster, writer) = Cluster::create(1).await;
+        writer.fork("work", "main").await;
+        writer.database.node().shut_down().await;
+        let key = writer.get_branch("work").name().head_key().to_owned();
+        let head = cluster.objects.get(&key).await.unwrap().bytes;
+        cluster.start_process().delete_branch("work").await;
+        cluster.advance_time(Duration::ZERO).await;
+        cluster.objects.put(&key, head).await.unwrap();
+        let process = cluster.start_process();
+        assert!(process.verify_all().await.problems[0].contains("catalog of names"));
+        if has_commit {
+            process.commit("work", json!([upsert_file("later", 1)])).await;
+        } else {
+            process.database.collect_garbage(parse(json!({"branch": "work"}))).await.unwrap();
+        }
+        cluster.advance_time(Duration::ZERO).await;
+        let copy = cluster.create_empty_store();
+        try_backup(&cluster, &copy).await.unwrap();
+        for store in [cluster, copy] {
+            assert_eq!(list_names(&store).await, ["main", "work"]);
+            store.assert_undamaged().await;
+        }
+    }
+}

@@ -118,5 +118,4 @@ time, collecting 100 merged branches takes 2.0 s; with the pins one at a time it
 On `s3`, with a development build on three shared cores, releasing `main`'s pins on 1,000 branches took 3 s. The three collections that
 remove those branches still took 43 s together, which is 23 branches a second against a goal of 300. They make about 150 requests for each
 branch: 69 gets, 42 puts and 41 listings. Each of the steps that expire, release and sweep sends its own requests to a committer of
-the dead name, which probably explains the puts and the listings. The next step is one swap that retires a deleted name whose last version has expired, and
-an inventory that does not open a root whose only pin is held by an expired commit.
+the dead name, which probably explains the puts and the listings. [finalization.md](finalization.md) replaces them with one swap.

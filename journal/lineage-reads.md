@@ -41,5 +41,3 @@ includes background work, so these runs cannot show a ratio below 2. A million n
 - A fork whose inherited layers were rewritten (`--include-inherited`, or a chain deep enough to exceed 32 layers) has one large layer, and
   a comparison may scan it up to the row of its base. So does the first criss-cross merge of a branch. Memory stays bounded.
 - Merging `main` into an old fork writes a row for every name merged since, in one commit.
-- `gc` still scans the whole vector of each root, though it keeps only the names that have roots. With `r` roots it should look up
-  `min(r, names)` rows instead.

@@ -72,8 +72,13 @@ The fourth row also has the concurrent release of pins. What still differs from 
 - A fork is about 20 ms slower. In three alternating runs of 40 forks in sequence on the `s3` profile, the medians were 287, 288 and 294 ms, against 266, 272 and 275 for 0.2.0; the
   slowest forks took 414 and 424 ms. That compares a dev build with a release build. A fork of `main` could put its activation into the record of its pin, which would also save the second swap.
 - `main` is swept last, since the updates of the catalog leave duplicate intents.
-- Collecting a name costs about 110 requests, and runs at 40 names a second: a checkpoint, an expiry, the release of a pin and the deletion of segments are separate requests, in up to three epochs. One
-  request that does all of these for a deleted branch is the next step.
-- A collection that releases any pin still reads every deleted name within its retention, because each of their versions may need a merge base.
-- `gc` of one branch, and `verify`, still list all heads and markers: two requests for each thousand names.
+- Collecting a name cost about 110 requests; [finalization.md](finalization.md) has the fix.
+- `verify --all-branches` lists all heads and markers and reads every name, because it is the check of the catalog.
 - A name stays active if its committer is killed after the last collection that had work for it, because only a vacant head is deactivated.
+
+## A head that is put back
+
+An operator can undelete a branch by restoring an earlier version of its head. Its entry then has a higher sequence than the head, so no activation won, and
+listings and backups omitted the branch's new commits. Asking `main` at the start of every epoch would make each commit on a fork depend on it. Instead, a new
+epoch lists the first intents of later epochs once, in the background. One that the head does not continue proves the restore, and the name becomes active for good.
+`verify` reports such an entry, and `gc --branch` repairs it. Until the first of these, or of a write, the restored branch is readable but not listed.

@@ -26,7 +26,7 @@
 //! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
 //! | `reader` | Resolves versions, and sends reads to followers |
 //! | `branch`, `peer_handler`, `node`, `members`, `name_catalog`, `listing` | The public handles |
-//! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `tokens` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `finalization`, `tokens` | Long operations, and what must stay readable |
 //! | `maintenance` | What the crate `zograph-maintenance` needs besides the public handles |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -38,6 +38,7 @@ mod context;
 mod deletion_fence;
 mod error;
 mod evaluator;
+mod finalization;
 mod flow;
 mod followers;
 mod fork_points;

@@ -75,10 +75,16 @@ impl Node {
         Ok(names.into_iter().map(|(name, _)| name).take(limit).collect())
     }
 
-    /// Fails if the store no longer holds this process's database, or has lost the head of any
-    /// branch. What such a branch needs of the others is unknown.
+    /// Fails if the store no longer holds this process's database, or has lost the head of an
+    /// active name. What such a branch needs of the others is unknown. It reads those heads, or lists
+    /// all heads and markers if that takes fewer requests.
     #[boxed_future]
     pub async fn check_heads_exist(&self) -> Result<()> {
+        let page_count = 2 * (self.estimate_name_count().await? / LIST_PAGE_SIZE);
+        let selection = NameSelection::Active { after: None, limit: page_count };
+        if page_count > 0 && self.select_names(selection).await?.len() < page_count {
+            return self.list_branches(None, usize::MAX).await.map(drop);
+        }
         let names = self.list_names_with_losses().await?;
         match names.into_iter().find_map(|(_, loss)| loss) {
             Some(error) => Err(error),

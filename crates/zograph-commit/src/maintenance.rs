@@ -12,6 +12,7 @@ use zograph_store::{ETag, Store, StoreError, boxed_future};
 use zograph_table::{FileId, Run};
 
 pub use crate::context::REQUEST_TIMEOUT;
+pub use crate::finalization::Finalization;
 pub use crate::format::legacy::{encode_void_marker, needs_upgrade};
 pub use crate::identity::{
     UNPUBLISHED_NAME_PREFIX, delete_stale_declarations, format_unpublished_name_key, publication,

@@ -3,7 +3,8 @@
 //! A collector raises the bounds of a branch only under an *expiry*: a job in that branch's head,
 //! opened before the collector reads the retention. Setting a retention cancels the expiries of all
 //! branches that it may apply to. So either the collector reads the new retention, or its swap
-//! precedes the setter's answer, or that swap is refused.
+//! precedes the setter's answer, or that swap is refused. A finalization has its entry in the
+//! catalog of names in place of the job.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 
-use crate::format::{Bounds, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
+use crate::format::{Bounds, Head, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
 use crate::name_catalog::NameSelection;
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
 use crate::{Branch, ChangeId, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
@@ -37,9 +38,15 @@ impl Branch {
         Ok(self.submit(Request::Maintenance(MaintenanceOperation::Expiry(operation))).await?.result)
     }
 
-    async fn cancel_expiry(&self) -> Result<()> {
+    /// `entry_sequence` is that of the name's active entry. If the head has yet to reach it, a
+    /// finalization may be pending, and the epoch of this request fences its swap.
+    async fn cancel_expiry(&self, entry_sequence: u64) -> Result<()> {
+        let may_expire = |head: &Head| {
+            head.state.control.find_expiry().is_some()
+                || (head.is_inactive() && head.sequence < entry_sequence)
+        };
         match self.read_head().await {
-            Ok(Some(stored)) if stored.head.state.control.find_expiry().is_some() => {
+            Ok(Some(stored)) if may_expire(&stored.head) => {
                 self.submit_expiry(ExpiryOperation::Cancel).await.map(drop)
             }
             // No collector can swap a damaged head.
@@ -128,7 +135,7 @@ impl Node {
         stream::iter(
             self.select_names(NameSelection::Active { after: None, limit: usize::MAX }).await?,
         )
-        .map(|entry| async move { self.get_branch(&entry.name)?.cancel_expiry().await })
+        .map(|entry| async move { self.get_branch(&entry.name)?.cancel_expiry(entry.sequence).await })
         .buffer_unordered(MAX_CONCURRENT_HEADS)
         .try_collect()
         .await

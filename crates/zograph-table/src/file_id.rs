@@ -28,11 +28,14 @@ pub enum FileKind {
     RunManifest,
     Checkpoint,
     Upload,
+    /// The only object of a finalized branch. It is stored beside the intents that it replaces, because
+    /// an object there is the proof that a name has been used.
+    FinalCheckpoint,
 }
 
 impl FileKind {
-    pub(crate) const ALL: [Self; 4] =
-        [Self::Fragment, Self::RunManifest, Self::Checkpoint, Self::Upload];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Fragment, Self::RunManifest, Self::Checkpoint, Self::Upload, Self::FinalCheckpoint];
 
     fn get_extension(self) -> &'static str {
         match self {
@@ -40,6 +43,7 @@ impl FileKind {
             Self::RunManifest => "run",
             Self::Checkpoint => "checkpoint",
             Self::Upload => "upload",
+            Self::FinalCheckpoint => "final",
         }
     }
 }
@@ -59,12 +63,13 @@ impl FileId {
     pub fn to_key(&self) -> String {
         let Self { owner, sequence, nonce, kind } = self;
         let extension = kind.get_extension();
-        format!("data/{owner}/{:x}/{sequence:020}-{nonce:016x}.{extension}", nonce % 16)
+        let directory = if *kind == FileKind::FinalCheckpoint { "intents" } else { "data" };
+        format!("{directory}/{owner}/{:x}/{sequence:020}-{nonce:016x}.{extension}", nonce % 16)
     }
 
     /// The inverse of [`to_key`](Self::to_key); `None` for any key that it cannot produce.
     pub fn parse_key(key: &str) -> Option<Self> {
-        let (owner, rest) = key.strip_prefix("data/")?.split_once('/')?;
+        let (owner, rest) = key.split_once('/')?.1.split_once('/')?;
         let (sequence, rest) = rest.split_once('/')?.1.split_once('-')?;
         let (nonce, extension) = rest.split_once('.')?;
         let file = Self {

@@ -101,8 +101,12 @@ async fn write_checkpoint(
     }
     let file = namer.generate(committer.scope.runtime(), FileKind::Checkpoint);
     let dropped_version = sealed.layout.dropped_version;
-    let checkpoint =
-        Checkpoint { state: sealed.state.clone(), trees: trees.clone(), dropped_version };
+    let checkpoint = Checkpoint {
+        state: sealed.state.clone(),
+        trees: trees.clone(),
+        dropped_version,
+        rows: Vec::new(),
+    };
     committer.scope.store().put_immutable(&file.to_key(), encode_tagged(&checkpoint)).await?;
     let control = sealed.get_control();
     let segment = Box::new(Segment {

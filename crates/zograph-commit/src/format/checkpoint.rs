@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zograph_store::{StoreError, decode_tagged_or_legacy};
-use zograph_table::{FileId, Run, TreeId};
+use zograph_table::{Entry, FileId, Run, TreeId};
 
 use super::LogState;
 use super::legacy::LegacyCheckpoint;
@@ -43,6 +43,8 @@ pub struct Checkpoint {
     pub trees: Vec<CheckpointTree>,
     /// The last version that dropped a tree.
     pub dropped_version: u64,
+    /// In a final checkpoint, which has no `trees`: the rows of the system trees, in the order of their stamps.
+    pub rows: Vec<(TreeId, Entry)>,
 }
 
 impl Checkpoint {

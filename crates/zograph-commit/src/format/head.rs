@@ -239,6 +239,12 @@ impl Head {
             && control.requested_position.max(control.revision) <= position
     }
 
+    /// Whether the branch is deleted and has no job, and its next record needs a new epoch.
+    pub fn is_inactive(&self) -> bool {
+        let control = &self.state.control;
+        matches!(self.role, Role::Vacant { .. }) && !control.is_live && control.jobs.is_empty()
+    }
+
     /// Whether the committer of `epoch` still holds the role.
     pub(crate) fn is_held_by(&self, epoch: Epoch) -> bool {
         self.epoch == epoch && matches!(self.role, Role::Held { .. })

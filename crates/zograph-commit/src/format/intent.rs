@@ -155,6 +155,11 @@ impl Intent {
 }
 
 impl IntentIndex {
+    /// The index of a log that has no record after `position`.
+    pub(crate) fn starting_after(position: u64) -> Self {
+        Self { previous_position: position, epochs: Vec::new() }
+    }
+
     /// The references in log order.
     pub fn list_references(&self) -> impl Iterator<Item = IntentRef> + '_ {
         self.epochs.iter().flat_map(|(epoch, intents)| {

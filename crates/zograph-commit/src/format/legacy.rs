@@ -349,7 +349,7 @@ impl From<LegacyCheckpoint> for Checkpoint {
             purged_version,
         };
         let trees = trees.into_iter().map(convert_tree).collect();
-        Self { state: state.into(), trees, dropped_version }
+        Self { state: state.into(), trees, rows: Vec::new(), dropped_version }
     }
 }
 

@@ -28,6 +28,8 @@ pub enum NameState {
         time_ms: u64,
         /// The setting of the name itself.
         retention: Option<Duration>,
+        /// That of the bounds.
+        min_version: u64,
     },
     /// Like `Deleted`, with no readable version and nothing left to collect.
     Archived { position: u64 },

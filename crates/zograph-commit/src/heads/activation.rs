@@ -8,7 +8,7 @@ use zograph_store::boxed_future;
 
 use super::HeadTracker;
 use crate::Result;
-use crate::format::{Epoch, Head, NameEntry, NameState, Role, decode_row};
+use crate::format::{Epoch, Head, NameEntry, NameState, decode_row};
 use crate::name_witness::Witness;
 use crate::operations::Deactivation;
 
@@ -62,8 +62,12 @@ impl HeadTracker {
         time_ms: u64,
         retention: Option<Duration>,
     ) -> Result<()> {
-        let position = head.state.position;
-        self.deactivate_entry(head, NameState::Deleted { position, time_ms, retention }).await
+        let (position, min_version) = (head.state.position, head.state.control.bounds.min_version);
+        self.deactivate_entry(
+            head,
+            NameState::Deleted { position, time_ms, retention, min_version },
+        )
+        .await
     }
 
     /// Archives the name, if the stored `head` is inactive.
@@ -71,13 +75,10 @@ impl HeadTracker {
         self.deactivate_entry(head, NameState::Archived { position: head.state.position }).await
     }
 
-    /// A head is inactive if its next record needs a new epoch, which then activates the entry with
+    /// The next record of an inactive head needs a new epoch, which then activates the entry with
     /// a higher sequence. A change of the retention looks for open jobs only among active names.
     async fn deactivate_entry(&self, head: &Head, state: NameState) -> Result<()> {
-        let control = &head.state.control;
-        let is_inactive =
-            matches!(head.role, Role::Vacant { .. }) && !control.is_live && control.jobs.is_empty();
-        if !is_inactive || self.is_main() {
+        if !head.is_inactive() || self.is_main() {
             return Ok(());
         }
         self.update_entry(head.sequence, state).await

@@ -9,7 +9,7 @@ mod repair;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{KeyRange, Layer, ScanOptions};
 
 use crate::format::{CATALOG_COMPLETION_KEY, NAME_TREE, NameEntry, NameState, Section, decode_row};
 use crate::operations::{NameOperation, Request};
@@ -112,6 +112,15 @@ impl Node {
             entries.truncate(limit);
         }
         Ok(entries)
+    }
+
+    /// Returns the number of rows in the largest run of the catalog.
+    pub(crate) async fn estimate_name_count(&self) -> Result<usize> {
+        self.check_database().await?;
+        let (_, snapshot) = self.get_branch(MAIN_BRANCH)?.read_state().await?;
+        let count_rows =
+            |layer: &Layer| if let Layer::Run(run) = layer { run.row_count() } else { 0 };
+        Ok(snapshot.get_layers(NAME_TREE).iter().map(count_rows).max().unwrap_or(0) as usize)
     }
 
     /// Any other entry of the same name is greater than one of these.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zograph_table::{EmptyRanges, Layer, Memtable, Reservation, Run, RunId, TreeId};
+use zograph_table::{EmptyRanges, Entry, Layer, Memtable, Reservation, Run, RunId, TreeId};
 
 use crate::format::{BulkEdit, Checkpoint, Edit, LogState, OrderedRun, Rewrite, is_system_tree};
 
@@ -78,8 +78,20 @@ impl Layout {
             };
             (stored.id, Arc::new(tree))
         });
+        let mut memtables = BTreeMap::<TreeId, Arc<Memtable>>::new();
+        for (tree, Entry { key, value, version }) in checkpoint.rows.iter().cloned() {
+            memtables.entry(tree).or_default().insert(key, value, version);
+        }
+        let inline_trees = memtables.into_iter().map(|(id, memtable)| {
+            let mut tree = Tree::default();
+            tree.push_layer(
+                Layer::Memory(memtable),
+                compute_order(checkpoint.state.position, true),
+            );
+            (id, Arc::new(tree))
+        });
         Self {
-            trees: trees.collect(),
+            trees: trees.chain(inline_trees).collect(),
             min_version: checkpoint.state.version,
             dropped_version: checkpoint.dropped_version,
             ..Self::default()

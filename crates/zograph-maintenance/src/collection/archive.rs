@@ -18,21 +18,26 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Collector {
     /// Returns the active names, and the deleted ones whose last commit is older than their retention.
     #[boxed_future]
-    pub(super) async fn list_due_names(&self) -> Result<BTreeSet<String>> {
+    pub(super) async fn list_due_names(&self) -> Result<[BTreeSet<String>; 2]> {
         let default_retention = self.node.resolve_retention(None).await?.period;
-        let [mut due_names, mut postponed_names] = [BTreeSet::new(), BTreeSet::new()];
+        let [mut active_names, mut deleted_names, mut postponed_names] =
+            <[BTreeSet<_>; 3]>::default();
         for entry in self.node.select_names(NameSelection::Unarchived).await? {
-            let is_postponed = match entry.state {
+            let names = match entry.state {
                 NameState::Deleted { time_ms, retention, .. } => {
                     let age = Duration::from_millis(self.now_ms.saturating_sub(time_ms));
-                    age < retention.unwrap_or(default_retention)
+                    if age < retention.unwrap_or(default_retention) {
+                        &mut postponed_names
+                    } else {
+                        &mut deleted_names
+                    }
                 }
-                _ => false,
+                _ => &mut active_names,
             };
-            if is_postponed { &mut postponed_names } else { &mut due_names }.insert(entry.name);
+            names.insert(entry.name);
         }
         self.state.lock().postponed_names = postponed_names;
-        Ok(due_names)
+        Ok([active_names, deleted_names])
     }
 
     /// Brings the entry of `name`, or the whole catalog and its witnesses, up to date.
@@ -69,7 +74,14 @@ impl Collector {
             return Ok(());
         }
         let time_ms = match has_expired(&roots) {
-            true if !has_garbage(&roots).await? => return branch.archive_name(head).await,
+            true if !has_garbage(&roots).await? => {
+                let is_final = head.intents.list_references().next().is_none();
+                let roots = Roots::new(branch, stored.clone(), roots.snapshot);
+                if is_final || !self.finalize_expired_name(&roots).await? {
+                    branch.archive_name(head).await?;
+                }
+                return Ok(());
+            }
             // What is left is too recent to delete, so earlier visits would be in vain.
             true => self.node.store().estimate_clock_ms(),
             false => head.state.time_ms,

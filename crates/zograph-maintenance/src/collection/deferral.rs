@@ -80,6 +80,14 @@ impl Collector {
         Ok(!backups.is_empty())
     }
 
+    pub(super) fn has_deferral(&self, branch: &Branch) -> bool {
+        self.state.lock().deferrals.contains_key(&branch.name().owner().to_string())
+    }
+
+    pub(super) async fn is_backup_running(&self) -> Result<bool> {
+        Ok(!list_running_backups(&self.node).await?.0.is_empty())
+    }
+
     /// Whether a backup is choosing its heads, for which it needs the pins of all forks and merges.
     pub(super) async fn is_release_deferred(&self) -> Result<bool> {
         Ok(!self.options.dry_run

@@ -22,9 +22,9 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The store's present time and a branch's retention.
 #[derive(Clone, Copy)]
-struct Cutoff {
-    now_ms: u64,
-    retention: Duration,
+pub(super) struct Cutoff {
+    pub(super) now_ms: u64,
+    pub(super) retention: Duration,
 }
 
 /// The files of a branch that were written at least one retention period ago.
@@ -37,7 +37,7 @@ struct OldFiles {
 }
 
 impl Cutoff {
-    fn is_old(self, modified_ms: u64) -> bool {
+    pub(super) fn is_old(self, modified_ms: u64) -> bool {
         let age = Duration::from_millis(self.now_ms.saturating_sub(modified_ms));
         self.retention.is_zero() || age >= self.retention.saturating_add(TIMESTAMP_RESOLUTION)
     }

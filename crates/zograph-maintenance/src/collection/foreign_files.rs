@@ -107,6 +107,11 @@ impl ForeignFiles {
         }
     }
 
+    /// Keeps only what [`may_depend_on_commit`](Self::may_depend_on_commit) needs.
+    pub(super) fn without_file_lists(self) -> Self {
+        Self(self.0.into_keys().map(|file_use| (file_use, BTreeSet::new())).collect())
+    }
+
     /// Whether some file may depend on a pin of the commit `commit_version`.
     pub(super) fn may_depend_on_commit(&self, commit_version: u64) -> bool {
         self.0.keys().any(|file_use| file_use.provenance.includes_commit(commit_version))

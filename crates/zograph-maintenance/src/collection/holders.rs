@@ -20,9 +20,9 @@ const THROTTLING_DELAY: Duration = Duration::from_millis(200);
 /// A pin that the write `write_id` of another branch has taken on `source`.
 #[derive(Clone)]
 pub(super) struct HeldPin {
-    source: String,
+    pub(super) source: String,
     pub(super) pin: Pin,
-    write_id: String,
+    pub(super) write_id: String,
 }
 
 /// A pin, and those of its files that its holder still needs. It is released if there are none.
@@ -40,6 +40,8 @@ impl Collector {
                 pin.holder.clone()
                 && !state.postponed_names.contains(&name)
             {
+                // Its summary lacks the decision on this write.
+                state.finalized_names.remove(&name);
                 let held = HeldPin { source: source.name().to_string(), pin, write_id };
                 state.held_pins.entry(name).or_default().push(held);
             }
@@ -57,11 +59,16 @@ impl Collector {
                 held.pin = held.pin.to_narrowed();
             }
         }
-        self.map_pins(&pins, |held| self.fence_abandoned_write(holder, held)).await?;
         if pins.is_empty() {
             return Ok(());
         }
-        let changes = retry_while_changing(holder, || self.plan_pin_changes(holder, &pins)).await?;
+        let changes = match self.plan_releases_of_finalized_name(holder, &pins) {
+            Some(changes) => changes,
+            None => {
+                self.map_pins(&pins, |held| self.fence_abandoned_write(holder, held)).await?;
+                retry_while_changing(holder, || self.plan_pin_changes(holder, &pins)).await?
+            }
+        };
         if changes.is_empty() || self.is_release_deferred().await? {
             return Ok(());
         }
@@ -129,6 +136,24 @@ impl Collector {
 
     fn is_unneeded(&self, pin: &Pin) -> bool {
         pin.is_narrowed() || self.state.lock().unneeded_pin_nonces.contains(&pin.nonce)
+    }
+
+    /// Returns `None` unless this collection has finalized `holder`.
+    fn plan_releases_of_finalized_name(
+        &self,
+        holder: &Branch,
+        pins: &[HeldPin],
+    ) -> Option<Vec<PinChange>> {
+        let state = self.state.lock();
+        let commit_versions = &state.finalized_names.get(holder.name().as_str())?.commit_versions;
+        let unneeded = pins.iter().filter(|held| {
+            commit_versions[&held.pin.nonce].is_none()
+                || held.pin.is_narrowed()
+                || state.unneeded_pin_nonces.contains(&held.pin.nonce)
+        });
+        Some(
+            unneeded.map(|held| PinChange { held: held.clone(), files: BTreeSet::new() }).collect(),
+        )
     }
 
     /// The decisions and the roots come from one head of the holder. A later state of the holder

@@ -35,6 +35,8 @@ pub type Inventory = BTreeMap<String, ReadableVersions>;
 pub struct ReadableVersions {
     /// The oldest version that the bounds retain, or 0 if they retain all.
     pub min_version: u64,
+    /// Whether the bounds retain only a deletion.
+    pub has_expired: bool,
     /// Each pin, with the version of the commit of its [`PinHolder::Branch`] if there is one yet.
     pub pins: Vec<(Pin, Option<u64>)>,
 }
@@ -65,20 +67,17 @@ impl Collector {
     /// times, so the inventory could then have a holder from before its bounds rose, but lack a pin
     /// that another collector has released because they did.
     async fn try_find_unneeded_pins(&self, name: Option<&str>) -> Result<Option<BTreeSet<u64>>> {
-        // A holder may be archived, and the policy needs its bounds.
-        let holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
-        let postponed_names = self.state.lock().postponed_names.clone();
-        if name.is_some() || !postponed_names.is_empty() {
-            // Keeping a pin is always safe, so other branches are read only to release one.
-            let names = match name {
-                Some(name) => BTreeSet::from([name.to_owned()]),
-                None => &self.list_names().await? - &postponed_names,
-            };
-            if self.apply_policy(&names | &holders).await?.1.is_empty() {
-                return Ok(Some(BTreeSet::new()));
-            }
+        let (listed_names, pin_names) = (self.list_names().await?, self.list_names_of_pins());
+        let near_names = match name {
+            Some(name) => BTreeSet::from([name.to_owned()]),
+            None => &listed_names - &self.state.lock().postponed_names,
+        };
+        let [near_names, all_names] = [near_names, listed_names].map(|names| &names | &pin_names);
+        // Keeping a pin is always safe, so other branches are read only to release one.
+        if near_names != all_names && self.apply_policy(near_names).await?.1.is_empty() {
+            return Ok(Some(BTreeSet::new()));
         }
-        let (roots, nonces) = self.apply_policy(&self.list_names().await? | &holders).await?;
+        let (roots, nonces) = self.apply_policy(all_names).await?;
         if nonces.is_empty() {
             return Ok(Some(nonces));
         }
@@ -99,6 +98,34 @@ impl Collector {
         Ok(comparisons.into_values().all(|is_unchanged| is_unchanged).then_some(nonces))
     }
 
+    /// The sources and the holders of the gathered pins, which may be archived, except the finalized ones.
+    fn list_names_of_pins(&self) -> BTreeSet<String> {
+        let state = self.state.lock();
+        let holders =
+            state.held_pins.keys().filter(|name| !state.finalized_names.contains_key(*name));
+        let sources = state.held_pins.values().flatten().map(|held| &held.source);
+        BTreeSet::from_iter(holders.chain(sources)).into_iter().cloned().collect()
+    }
+
+    /// Adds the finalized holders that `inventory` lacks, and the versions of their commits.
+    fn add_finalized_names(&self, inventory: &mut Inventory) {
+        let (state, mut commit_versions) = (self.state.lock(), BTreeMap::new());
+        for (name, finalized) in &state.finalized_names {
+            if state.held_pins.contains_key(name) && !inventory.contains_key(name) {
+                let versions = ReadableVersions {
+                    min_version: finalized.version,
+                    has_expired: true,
+                    pins: Vec::new(),
+                };
+                inventory.insert(name.clone(), versions);
+                commit_versions.extend(finalized.commit_versions.clone());
+            }
+        }
+        for (pin, version) in inventory.values_mut().flat_map(|versions| &mut versions.pins) {
+            *version = commit_versions.get(&pin.nonce).copied().unwrap_or(*version);
+        }
+    }
+
     /// Returns the roots of those of `names` that have a head, and the newly unneeded pins.
     async fn apply_policy(
         &self,
@@ -113,7 +140,9 @@ impl Collector {
         };
         let roots = collect_concurrently(names, read_roots).await?.into_iter();
         let roots = roots.filter_map(|(name, roots)| Some((name, roots?))).collect();
-        let nonces = self.policy.list_unneeded_pins(&create_inventory(&roots).await?).await?;
+        let mut inventory = create_inventory(&roots).await?;
+        self.add_finalized_names(&mut inventory);
+        let nonces = self.policy.list_unneeded_pins(&inventory).await?;
         let state = self.state.lock();
         let held_nonces = state.held_pins.values().flatten().map(|held| held.pin.nonce);
         let is_new =
@@ -143,7 +172,8 @@ async fn create_inventory(roots: &BTreeMap<String, Roots>) -> Result<Inventory> 
     let describe_branch = |(name, roots): (&String, &Roots)| {
         let pins = roots.pins.iter().map(|pin| (pin.clone(), commit_versions[&pin.nonce]));
         let min_version = roots.bounds.min_version;
-        (name.clone(), ReadableVersions { min_version, pins: pins.collect() })
+        let has_expired = !roots.snapshot.is_live() && min_version == roots.snapshot.version();
+        (name.clone(), ReadableVersions { min_version, has_expired, pins: pins.collect() })
     };
     Ok(roots.iter().map(describe_branch).collect())
 }

@@ -7,12 +7,15 @@
 //! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
 //! 4. `archive` removes the deleted names that are finished from the work of later collections.
 //!
+//! For most deleted branches, `finalization` has the effect of all four with one swap.
+//!
 //! Every step is safe on its own, so any number of collectors may run, pause or crash.
 
 mod archive;
 mod continuity;
 mod deferral;
 mod expiry;
+mod finalization;
 mod foreign_files;
 mod holders;
 mod intent_set;
@@ -29,7 +32,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use zograph_commit::format::{Bounds, StoredHead};
+use zograph_commit::format::{Bounds, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
@@ -46,6 +49,7 @@ pub(crate) use roots::{RetainedRange, Roots};
 pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 
 use deferral::Deferrals;
+use finalization::FinalizedName;
 use holders::HeldPin;
 
 const MAX_CONCURRENT_RELEASES: usize = 256;
@@ -122,6 +126,7 @@ struct State {
     deferrals: Deferrals,
     /// The deleted names whose last version has yet to expire. Their pins on other branches stay.
     postponed_names: BTreeSet<String>,
+    finalized_names: BTreeMap<String, FinalizedName>,
     /// The first error of each branch. No later step touches such a branch.
     failures: BTreeMap<String, Error>,
 }
@@ -142,9 +147,11 @@ impl Default for CollectionOptions {
 }
 
 impl State {
-    fn has_held_pins(&self) -> bool {
-        let mut pins = self.held_pins.values().flatten();
-        pins.any(|held| !self.released_pin_nonces.contains(&held.pin.nonce))
+    fn remove_released_pins(&mut self) {
+        self.held_pins.retain(|_, pins| {
+            pins.retain(|held| !self.released_pin_nonces.contains(&held.pin.nonce));
+            !pins.is_empty()
+        });
     }
 
     fn apply_planned_pin_changes(&self, roots: &mut Roots) {
@@ -157,6 +164,11 @@ impl State {
                 None => roots.pins.push(pin),
             }
         }
+    }
+
+    fn postpone_name(&mut self, name: &str) {
+        self.held_pins.remove(name);
+        self.postponed_names.insert(name.to_owned());
     }
 
     fn count_pin_changes(&self) -> usize {
@@ -229,19 +241,27 @@ impl Collector {
         job: Option<&Job>,
     ) -> Result<CollectionReport> {
         self.repair_catalog(name).await?;
-        let names = match name {
-            Some(name) => [name.to_owned()].into(),
+        let [active_names, deleted_names] = match name {
+            Some(name) => [[name.to_owned()].into(), BTreeSet::new()],
             None => self.list_due_names().await?,
         };
+        let names = &active_names | &deleted_names;
         let [deferred_names, frozen_names] = self.read_deferrals(&names).await?;
         self.run_step(Step::ResumeSweep, &deferred_names, job).await;
         self.state.lock().report.deferred_branch_count += frozen_names.len() as u64;
-        let expiring_names = &names - &frozen_names;
-        self.run_step(Step::Expire, &expiring_names, job).await;
+        let [active_names, deleted_names] =
+            [active_names, deleted_names].map(|it| &it - &frozen_names);
+        self.run_step(Step::Expire, &active_names, job).await;
+        let finished_names =
+            Box::pin(self.finalize_names(&deleted_names, &active_names, job)).await?;
+        let remaining_names = &deleted_names - &finished_names;
+        self.run_step(Step::Expire, &remaining_names, job).await;
+        let expiring_names = &active_names | &remaining_names;
         let policy_result = self.release_unneeded_pins(name, job).await;
         if name.is_none() {
             // Fencing an abandoned fork gives it a head, under which its files can be collected.
-            let new_names = &self.list_due_names().await? - &names;
+            let [active_names, deleted_names] = self.list_due_names().await?;
+            let new_names = &(&active_names | &deleted_names) - &names;
             self.run_step(Step::Expire, &new_names, job).await;
             self.run_step(Step::Sweep, &new_names, job).await;
         }
@@ -272,7 +292,8 @@ impl Collector {
     async fn release_unneeded_pins(&self, name: Option<&str>, job: Option<&Job>) -> Result<()> {
         let mut holders: BTreeSet<_> = self.state.lock().held_pins.keys().cloned().collect();
         for _ in 0..MAX_RELEASE_ROUNDS {
-            if !self.state.lock().has_held_pins() {
+            self.state.lock().remove_released_pins();
+            if self.state.lock().held_pins.is_empty() {
                 break;
             }
             job.inspect(|job| job.set_progress("find merge bases", 0, None));
@@ -293,9 +314,11 @@ impl Collector {
         Ok(())
     }
 
-    /// The names that may have readable versions.
+    /// The names that the inventory needs besides those of the pins. A deleted branch that retains all
+    /// its versions is not among them: it keeps all its pins, and those stand for its ancestors.
     async fn list_names(&self) -> Result<BTreeSet<String>> {
-        let entries = self.node.select_names(NameSelection::Unarchived).await?;
+        let mut entries = self.node.select_names(NameSelection::Unarchived).await?;
+        entries.retain(|entry| !matches!(entry.state, NameState::Deleted { min_version: 0, .. }));
         Ok(entries.into_iter().map(|entry| entry.name).collect())
     }
 

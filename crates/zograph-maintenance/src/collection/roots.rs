@@ -1,6 +1,7 @@
 //! The parts of a branch's log that must stay readable, and the objects that they refer to.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -10,7 +11,7 @@ use zograph_commit::format::{
 };
 use zograph_commit::{Branch, Error, Result, Snapshot};
 use zograph_store::{StoreError, boxed_future};
-use zograph_table::{FileId, KeyRange, Run, ScanOptions, TreeId};
+use zograph_table::{FileId, FileKind, KeyRange, Run, ScanOptions, TreeId};
 
 pub(super) const MAX_CONCURRENT_RANGES: usize = 16;
 pub(super) const MAX_CONCURRENT_MANIFESTS: usize = 32;
@@ -99,7 +100,7 @@ impl Roots {
         Ok(Self::new(branch, stored, snapshot))
     }
 
-    fn new(branch: &Branch, stored: Arc<StoredHead>, snapshot: Snapshot) -> Self {
+    pub(super) fn new(branch: &Branch, stored: Arc<StoredHead>, snapshot: Snapshot) -> Self {
         let (bounds, pins, narrowed_pins) = (snapshot.get_control().bounds, Vec::new(), Vec::new());
         Self { branch: branch.clone(), stored, snapshot, bounds, pins, narrowed_pins }
     }
@@ -147,9 +148,12 @@ impl Roots {
 
     /// Streams every retained range. A gap in the segments is an error, never a smaller set.
     pub(crate) fn scan_ranges(&self) -> BoxStream<'_, Result<RetainedRange>> {
-        let pinned = stream::iter(self.list_pinned_positions())
+        // The range of the last pin in a segment includes those of the others.
+        let mut later_base = None;
+        let pinned = stream::iter(self.list_pinned_positions().into_iter().rev())
             .map(|(position, version)| self.locate_pin(version, position))
-            .buffered(MAX_CONCURRENT_RANGES);
+            .buffered(MAX_CONCURRENT_RANGES)
+            .try_filter(move |range| ready(later_base.replace(range.base) != Some(range.base)));
         let Bounds { min_version, min_position, .. } = self.bounds;
         let segments =
             scan_segments(&self.snapshot, select_segments_after(min_version, min_position));
@@ -203,7 +207,8 @@ impl Roots {
         let added_runs = range.added_runs.iter().cloned();
         let mut runs =
             Vec::from_iter(added_runs.map(|(position, run)| (RunSource::Record(position), run)));
-        if let Some(base) = range.base
+        // A final checkpoint has no runs.
+        if let Some(base) = range.base.filter(|base| base.file.kind != FileKind::FinalCheckpoint)
             && (!range.has_predecessor || base.file.sequence < sequence_limit)
         {
             for tree in self.branch.read_checkpoint(base).await?.trees {

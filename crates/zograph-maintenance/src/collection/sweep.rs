@@ -57,6 +57,11 @@ impl Marks {
         self.file_nonces.len()
     }
 
+    fn is_file_unreachable(&self, roots: &Roots, file: FileId) -> bool {
+        file.sequence < roots.bounds.min_file_sequence
+            && self.file_nonces.binary_search(&file.nonce).is_err()
+    }
+
     fn scan_unreachable_files<'a>(&'a self, roots: &'a Roots) -> Pages<'a> {
         if roots.bounds.min_file_sequence == 0 {
             return futures::stream::empty().boxed();
@@ -66,8 +71,7 @@ impl Marks {
         };
         let is_recent = move |page: &[ObjectInfo]| page.last().and_then(parse_candidate).is_none();
         let is_unreachable = move |object: &ObjectInfo| {
-            parse_candidate(object)
-                .is_some_and(|file| self.file_nonces.binary_search(&file.nonce).is_err())
+            FileId::parse_key(&object.key).is_some_and(|file| self.is_file_unreachable(roots, file))
         };
         let prefix = format_file_prefix(roots.branch.name().owner());
         let pages = scan_pages(roots.branch.store(), prefix, None, is_recent);
@@ -85,6 +89,9 @@ impl Marks {
         };
         let void_marker_size = encode_void_marker().len() as u64;
         let is_unreachable = move |object: &ObjectInfo| {
+            if let Some(final_checkpoint) = FileId::parse_key(&object.key) {
+                return self.is_file_unreachable(roots, final_checkpoint);
+            }
             parse(object).filter(|_| object.size != void_marker_size).is_some_and(|intent| {
                 is_intent_decided(&roots.stored.head, intent, is_copy)
                     && !self.intents.contains(intent)
@@ -109,12 +116,42 @@ pub(crate) async fn delete_unreachable_objects(roots: &Roots) -> Result<u64> {
     Ok(object_count)
 }
 
-/// Reads the head first, which fails if the database was replaced while this process was paused.
+/// Returns the files, the intents and the submitted requests that a sweep would delete now.
+#[boxed_future]
+pub(super) async fn list_garbage(roots: &Roots) -> Result<[Vec<ObjectInfo>; 3]> {
+    let marks = Marks::collect(roots).await?;
+    let garbage = futures::try_join!(
+        marks.scan_unreachable_files(roots).try_concat(),
+        marks.scan_unreachable_intents(roots, false).try_concat(),
+        list_ended_submissions(roots),
+    )?;
+    check_same_history(roots).await.map(|()| garbage.into())
+}
+
+async fn list_ended_submissions(roots: &Roots) -> Result<Vec<ObjectInfo>> {
+    let prefix = roots.branch.name().format_submission_prefix();
+    let mut objects = roots.branch.store().list(&prefix).await?;
+    objects.retain(|object| {
+        let epoch = parse_submission_key(&roots.branch, &object.key);
+        epoch.is_some_and(|epoch| has_epoch_ended(&roots.stored.head, epoch.sequence))
+    });
+    Ok(objects)
+}
+
 async fn delete_from_same_history(roots: &Roots, objects: &[ObjectInfo]) -> Result<()> {
     if objects.is_empty() {
         return Ok(());
     }
-    let Roots { branch, stored, .. } = roots;
+    check_same_history(roots).await?;
+    Ok(roots
+        .branch
+        .store()
+        .delete(objects.iter().map(|object| object.key.clone()).collect())
+        .await?)
+}
+
+/// Reads the head, which fails if the database was replaced while this process was paused.
+async fn check_same_history(Roots { branch, stored, .. }: &Roots) -> Result<()> {
     branch.read_head().await?;
     if !branch.is_head_trusted(stored)
         && !Roots::read_without_pins(branch).await?.continues_head(&stored.head).await?
@@ -122,7 +159,7 @@ async fn delete_from_same_history(roots: &Roots, objects: &[ObjectInfo]) -> Resu
         let reason = "it does not continue the history that is being collected";
         return Err(StoreError::damaged(branch.name().head_key(), reason).into());
     }
-    Ok(branch.store().delete(objects.iter().map(|object| object.key.clone()).collect()).await?)
+    Ok(())
 }
 
 /// `None` for a key that no committer writes.
@@ -217,12 +254,7 @@ impl Collector {
     }
 
     async fn sweep_submissions(&self, roots: &Roots) -> Result<()> {
-        let prefix = roots.branch.name().format_submission_prefix();
-        let mut objects = self.node.store().list(&prefix).await?;
-        objects.retain(|object| {
-            let epoch = parse_submission_key(&roots.branch, &object.key);
-            epoch.is_some_and(|epoch| has_epoch_ended(&roots.stored.head, epoch.sequence))
-        });
+        let objects = list_ended_submissions(roots).await?;
         self.delete_objects(roots, &objects, |report| &mut report.deleted_temporary_count).await
     }
 

@@ -1,9 +1,10 @@
 //! Checkpoints, and the segments of the log between them.
 
+use bytes::Bytes;
 use prost::Message;
 use zograph_store::Tagged;
 use zograph_table::messages::RunMessage;
-use zograph_table::{Run, TreeId};
+use zograph_table::{Entry, Run, TreeId};
 
 use super::control::{CheckpointRefMessage, LogStateMessage};
 use super::intent::IntentIndexMessage;
@@ -19,6 +20,20 @@ pub struct CheckpointMessage {
     trees: Vec<TreeMessage>,
     #[prost(uint64, tag = "4")]
     dropped_version: u64,
+    #[prost(message, repeated, tag = "5")]
+    rows: Vec<RowMessage>,
+}
+
+#[derive(Message)]
+struct RowMessage {
+    #[prost(uint64, tag = "1")]
+    tree: u64,
+    #[prost(bytes = "bytes", tag = "2")]
+    key: Bytes,
+    #[prost(bytes = "bytes", optional, tag = "3")]
+    value: Option<Bytes>,
+    #[prost(uint64, tag = "4")]
+    position: u64,
 }
 
 #[derive(Message)]
@@ -65,18 +80,30 @@ impl Tagged for Checkpoint {
     type Message = CheckpointMessage;
 
     fn to_message(&self) -> CheckpointMessage {
+        let convert_row = |(tree, Entry { key, value, version }): (TreeId, Entry)| RowMessage {
+            tree: tree.0,
+            key,
+            value,
+            position: version,
+        };
         CheckpointMessage {
             state: self.state.to_message(),
             trees: CheckpointTree::to_messages(&self.trees),
             dropped_version: self.dropped_version,
+            rows: self.rows.iter().cloned().map(convert_row).collect(),
         }
     }
 
     fn from_message(message: CheckpointMessage) -> Option<Self> {
+        let convert_row = |RowMessage { tree, key, value, position }| {
+            (TreeId(tree), Entry { key, value, version: position })
+        };
+        message.rows.is_sorted_by_key(|row| row.position).then_some(())?;
         Some(Self {
             state: LogState::from_message(message.state)?,
             trees: CheckpointTree::from_messages(message.trees)?,
             dropped_version: message.dropped_version,
+            rows: message.rows.into_iter().map(convert_row).collect(),
         })
     }
 }

@@ -5,6 +5,7 @@
 
 mod collection;
 mod commit;
+mod finalization;
 mod name_catalog;
 mod pin_chains;
 

@@ -3,20 +3,27 @@
 use std::{collections::BTreeMap, collections::BTreeSet, ops::Range};
 
 use fixedbitset::FixedBitSet;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Result};
+use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Result, Snapshot};
 use zograph_maintenance::Inventory;
+use zograph_table::Layer;
 
 use super::chains::{Chain, RootOrder};
 use crate::{
     Database,
-    branches::lineage::{AncestorScanner, Incarnation, Lineage},
+    branches::lineage::{Ancestor, AncestorScanner, Incarnation, LINEAGE_TREE, Lineage},
     history::Revision,
 };
 
+/// A lookup of one name reads a block in each layer, which costs about as much as scanning these rows.
+const SCANNED_ROWS_PER_LOOKUP: u64 = 256;
+const MAX_CONCURRENT_LOOKUPS: usize = 16;
+
 /// The roots of every branch name, numbered in the order of name and version.
 pub(super) struct RootIndex<'a> {
-    /// The numbers of each name's roots. The last is its oldest retained version.
+    /// The numbers of each name's roots. The last is its oldest retained version. A name with no
+    /// readable version has none.
     ranges: BTreeMap<&'a str, Range<usize>>,
     /// The version of each root.
     versions: Vec<u64>,
@@ -67,18 +74,51 @@ impl<'a> RootIndex<'a> {
             let pinned = readable.pins.iter().map(|(pin, _)| pin.version);
             let expired = pinned.filter(|&version| version < readable.min_version);
             let start = versions.len();
-            versions.extend(BTreeSet::from_iter(expired.chain([readable.min_version])));
+            if !readable.has_expired || !readable.pins.is_empty() {
+                versions.extend(BTreeSet::from_iter(expired.chain([readable.min_version])));
+            }
             ranges.insert(name.as_str(), start..versions.len());
         }
         Self { ranges, versions }
     }
 
     pub(super) fn list_oldest_retained_roots(&self) -> BTreeSet<usize> {
-        self.ranges.values().map(|range| range.end - 1).collect()
+        self.ranges.values().filter_map(|range| range.clone().next_back()).collect()
     }
 
     pub(super) fn find_root(&self, branch: &str, version: u64) -> Option<usize> {
         self.select_roots(branch, version, version).next()
+    }
+
+    /// Streams at least those elements of the version vector of `snapshot` whose names are in this index.
+    /// The vector has every name that was ever merged, so a few names are looked up instead.
+    fn scan_ancestors<'b>(
+        &'b self,
+        snapshot: &'b Snapshot,
+    ) -> BoxStream<'b, Result<(Incarnation, Ancestor, u64)>> {
+        let count_rows = |layer: &Layer| match layer {
+            Layer::Run(run) => run.row_count(),
+            Layer::Memory(memtable) => memtable.get_entry_count(),
+        };
+        let row_count: u64 = snapshot.get_layers(LINEAGE_TREE).iter().map(count_rows).sum();
+        let scan_elements = |scanner| {
+            stream::try_unfold(scanner, |mut scanner: AncestorScanner| async move {
+                Ok(scanner.next().await?.map(|element| (element, scanner)))
+            })
+        };
+        if row_count <= self.ranges.len() as u64 * SCANNED_ROWS_PER_LOOKUP {
+            return scan_elements(AncestorScanner::new(snapshot)).boxed();
+        }
+        let scanners = Vec::from_iter(
+            self.ranges.keys().map(|name| AncestorScanner::for_branch(snapshot, name)),
+        );
+        let lookups = stream::iter(scanners)
+            .map(move |scanner| scan_elements(scanner).try_collect::<Vec<_>>());
+        lookups
+            .buffered(MAX_CONCURRENT_LOOKUPS)
+            .map_ok(|elements| stream::iter(elements).map(Ok))
+            .try_flatten()
+            .boxed()
     }
 
     /// Returns the roots of `branch` from `min_version` to `max_version`, inclusive.
@@ -170,8 +210,8 @@ impl Database {
             result.retained = Some(own.clone());
         }
         result.union.insert(own, ancestor.version);
-        let mut scanner = AncestorScanner::new(&snapshot);
-        while let Some((incarnation, ancestor, since_version)) = scanner.next().await? {
+        let mut elements = index.scan_ancestors(&snapshot);
+        while let Some((incarnation, ancestor, since_version)) = elements.try_next().await? {
             let Incarnation { branch, created_version } = &incarnation;
             let range = index.select_roots(branch, *created_version, ancestor.version);
             if !range.is_empty() {

@@ -8,6 +8,7 @@ mod backup_interruptions;
 mod backup_publication;
 mod collection;
 mod compaction;
+mod finalization;
 mod fixture;
 mod fork_points;
 mod forks;

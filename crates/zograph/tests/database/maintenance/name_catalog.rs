@@ -269,7 +269,8 @@ async fn a_head_that_is_put_back_to_before_its_deletion_is_entered_by_a_commit_o
         writer.database.node().shut_down().await;
         let key = writer.get_branch("work").name().head_key().to_owned();
         let head = cluster.objects.get(&key).await.unwrap().bytes;
-        cluster.start_process().delete_branch("work").await;
+        let deleter = cluster.start_process();
+        deleter.delete_branch("work").await;
         cluster.advance_time(Duration::ZERO).await;
         cluster.objects.put(&key, head).await.unwrap();
         let process = cluster.start_process();

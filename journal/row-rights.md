@@ -30,6 +30,24 @@ An adoption replaces every tree of the target, so its result does not say which 
 on the committer. The check therefore refuses every adoption, and a restricted merge copies its rows, as each merge into
 `main` does. It costs the source's changes instead of the smaller side's.
 
+## Measurements
+
+`zograph dev` with three servers and no store latency, in a development build on two shared cores, through the Python client.
+
+Alternating single-row commits of an unrestricted and a restricted token, 300 of each in a round, had medians of 1.0 to 2.7 ms. Over 21 rounds,
+the restricted median was at most 0.05 ms higher with 3 tables, and at most 0.10 ms higher with 493, since the check visits every table.
+
+| Write of 1,000,000 rows, three runs | Allowed | Refused |
+|---|--:|--:|
+| Load, with its upload | 0.79 to 0.99 s | 0.18 to 0.32 s |
+| Merge | 1.7 to 3.0 s | 0.24 to 0.37 s |
+| `CREATE INDEX` | | 0.014 to 0.017 s |
+| Update, checked once the job has prepared its runs | 4.5 to 5.0 s | 4.1 to 4.9 s |
+| Update, checked at each constraint step and before each run | 4.2 to 5.3 s | 0.75 to 1.04 s |
+| Update, checked whenever the job writes another tree (chosen) | 4.1 to 5.1 s | 0.33 to 0.43 s |
+
+The second way failed its test: an update of nodes without owners has no constraint steps, so it ran until its buffer was full.
+
 ## Endpoints without a commit
 
 | Endpoint | Possible harm | Decision |

@@ -19,7 +19,7 @@ use zograph_table::{
 use self::deferred_checks::DeferredChecks;
 use self::reads::ReadRanges;
 use crate::limits::MAX_CHANGED_ROW_COUNT;
-use crate::{Deletion, Graph, SortOrder, TableId, TableSchema, Value, run_concurrently};
+use crate::{Deletion, Graph, Schema, SortOrder, TableId, TableSchema, Value, run_concurrently};
 
 /// This many runs of one level are merged into one of the next, which bounds the cost of a lookup.
 const MERGED_RUN_COUNT: usize = 16;
@@ -43,6 +43,9 @@ pub struct SpilledWrites {
 /// Written rows and deleted nodes whose constraints must be checked.
 type Checks = [Vec<(TableId, Bytes)>; 2];
 
+/// Fails if a job must not publish the writes of a transaction.
+type WriteCheck = dyn Fn(&Schema, &Transaction) -> Result<()> + Send + Sync;
+
 /// What a job has moved out of its transaction so far.
 pub struct Spill {
     namer: FileNamer,
@@ -54,6 +57,9 @@ pub struct Spill {
     failed_step: Checks,
     /// The steps that broke a constraint twice, which a later write may still restore.
     deferred_checks: DeferredChecks,
+    write_check: Option<Box<WriteCheck>>,
+    /// The written trees of the current transaction when `write_check` last ran.
+    checked_tree_count: usize,
     _reservation: Reservation,
 }
 
@@ -91,8 +97,27 @@ impl Spill {
             reads,
             failed_step,
             deferred_checks,
+            write_check: None,
+            checked_tree_count: 0,
             _reservation,
         })
+    }
+
+    /// Makes [`Self::store_if_full`] run `check` whenever the transaction writes another tree.
+    pub fn set_write_check(
+        &mut self,
+        check: impl Fn(&Schema, &Transaction) -> Result<()> + Send + Sync + 'static,
+    ) {
+        self.write_check = Some(Box::new(check));
+    }
+
+    fn check_writes(&mut self, graph: &Graph<'_>) -> Result<()> {
+        let Some(check) = &self.write_check else { return Ok(()) };
+        let tree_count = graph.transaction.list_written_trees().count();
+        if std::mem::replace(&mut self.checked_tree_count, tree_count) == tree_count {
+            return Ok(());
+        }
+        check(&graph.schema, graph.transaction)
     }
 
     /// Makes `graph` show the `runs` of an earlier spill, oldest first, before any write.
@@ -113,6 +138,7 @@ impl Spill {
     /// Stores the writes of `graph` if they are many. Call it every few rows. No later write may
     /// create a row, since the constraints that hold now are not checked again.
     pub async fn store_if_full(&mut self, graph: &mut Graph<'_>) -> Result<()> {
+        self.check_writes(graph)?;
         if graph.written_rows.len() + graph.deleted_nodes.len() >= STEP_ROW_COUNT {
             self.check_constraints(graph).await?;
         }
@@ -167,6 +193,7 @@ impl Spill {
             runs.iter().for_each(|(_, run)| graph.transaction.add_run(*tree, run.clone()));
         }
         graph.changed_row_count = 0;
+        self.checked_tree_count = 0;
         Ok(())
     }
 

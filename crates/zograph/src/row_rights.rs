@@ -74,6 +74,22 @@ impl RowRights {
         Ok(())
     }
 
+    /// Removes the trees of the tables of `schema` from `trees`, and fails at one that may not be changed.
+    pub(crate) fn remove_table_trees(
+        &self,
+        schema: &Schema,
+        trees: &mut BTreeSet<TreeId>,
+    ) -> Result<()> {
+        for table in schema.list_tables() {
+            for tree in table.list_trees() {
+                if trees.remove(&tree) {
+                    self.check_table(&table.name)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Fails unless the evaluated `transaction` changes only rows of the permitted tables. A tree
     /// that it does not know is refused.
     #[boxed_future]
@@ -93,13 +109,7 @@ impl RowRights {
                 trees.insert(edit.tree);
             }
         }
-        for table in schema.list_tables() {
-            for tree in table.list_trees() {
-                if trees.remove(&tree) {
-                    self.check_table(&table.name)?;
-                }
-            }
-        }
+        self.remove_table_trees(&schema, &mut trees)?;
         match trees.is_empty() {
             true => Ok(()),
             false => Err(self.create_error("changes more of the branch than its rows", None)),

@@ -30,7 +30,7 @@ use crate::rebase::{
     WriteKind,
 };
 use crate::write::{WriteJob, WriteOptions};
-use crate::{CommitKind, Database, RowCounts, WriteResponse};
+use crate::{CommitKind, Database, RowCounts, RowRights, WriteResponse};
 
 /// A job stores its writes when they reach this many times the size of the largest logged commit.
 const BUFFERED_COMMIT_COUNT: usize = 4;
@@ -94,11 +94,17 @@ impl PreparedUpdate {
         snapshot: Snapshot,
         statement: Bytes,
         max_buffered_bytes: usize,
+        rights: Option<RowRights>,
     ) -> Result<Self> {
         let request = decode_statement(&statement)?;
         let tables = snapshot.tables().clone();
         let runtime = tables.store().runtime();
         let mut spill = Spill::create(&tables, job.namer().clone(), max_buffered_bytes)?;
+        if let Some(rights) = rights {
+            spill.set_write_check(move |schema, transaction| {
+                rights.remove_table_trees(schema, &mut transaction.list_written_trees().collect())
+            });
+        }
         let mut transaction = Transaction::new(snapshot);
         let mut graph = Graph::open(&mut transaction).await?;
         check_expected_version(request.expected_version, graph.transaction())?;
@@ -229,12 +235,14 @@ pub(super) async fn run_update_job(
     let (mut rebase, mut base) = (Rebase::new(database, options), job.base().clone());
     loop {
         let (shared_job, statement) = (Arc::clone(job), statement_payload.slice(1..));
-        let preparation =
-            PreparedUpdate::prepare(shared_job, base.clone(), statement, max_buffered_bytes);
+        let preparation = PreparedUpdate::prepare(
+            shared_job,
+            base.clone(),
+            statement,
+            max_buffered_bytes,
+            rights.clone(),
+        );
         let update = job.prepare_write(runtime.spawn(preparation)).await?;
-        if let Some(rights) = &rights {
-            update.table_names.iter().try_for_each(|name| rights.check_table(name))?;
-        }
         let mut policy = UpdateJob {
             update,
             job: Arc::clone(job),

@@ -99,6 +99,18 @@ async fn query_transaction_and_update_job_need_the_tables_of_their_cascades() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn refused_update_job_stops_before_its_last_row() {
+    let harness = create_harness().await;
+    harness.commit("main", upsert_files("new", 20_000, 1)).await;
+    harness.commit("main", json!([upsert_file("z", 0)])).await;
+    let request = json!({"query": "MATCH (f:File) SET f.size = 2 / f.size", "as_job": true});
+    let error = harness.database.query(parse(request.clone())).await.unwrap_err();
+    assert!(error.message.contains("zero"), "{error}");
+    let result = restrict_database(&harness, &["Note"]).query(parse(request)).await;
+    assert_error(result, ErrorCode::Forbidden, "File");
+}
+
+#[tokio::test(start_paused = true)]
 async fn load_needs_the_tables_of_created_endpoints_and_owned_rows() {
     let (harness, defaults) = (create_harness().await, LoadOptions::default());
     for (file, options, tables) in [

@@ -119,10 +119,21 @@ def test_copies_of_slow_requests_stay_within_the_budget(create_client, hedge_at_
     assert 30 < len(overloaded.requests) <= 30 + 10 + 3
 
 
+def test_resends_of_refused_requests_stay_within_the_budget(create_client):
+    refusal = (429, {"error": {"code": "throttled", "message": "full", "details": {}}})
+    with ScriptedServer(refusal) as overloaded:
+        # Each call may try every URL without a backoff.
+        client = create_client([overloaded.url] * 500, retry_timeout_s=1)
+        for _ in range(3):
+            with pytest.raises(zograph.ThrottledError):
+                client.commit([])
+    assert 3 < len(overloaded.requests) <= 200 + 3 * (1 + 12)
+
+
 def test_the_hedge_delay_follows_the_latency():
     pool = ServerPool(["http://localhost"])
     for latency_s in [0.001, 2] * 50:
-        pool.record_success(str(latency_s), latency_s, refunded_tokens=0)
+        pool.record_success(str(latency_s), latency_s, refunded_count=0)
     assert pool.get_hedge_delay_s("0.001") == 0.05
     assert 4 <= pool.get_hedge_delay_s("2") < 4.1
 

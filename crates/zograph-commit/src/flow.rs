@@ -6,7 +6,7 @@
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use zograph_store::ClientId;
 
 /// A payload of up to this size is small.
 const MAX_SMALL_PAYLOAD_BYTES: usize = 32 * 1024;
@@ -44,6 +44,8 @@ pub(crate) struct SenderId(pub(crate) u64);
 pub(crate) struct Demand {
     pub(crate) in_flight: usize,
     pub(crate) waiting: usize,
+    /// The sender was refusing writes when the previous committer failed.
+    pub(crate) has_inherited_overload: bool,
 }
 
 /// A sender may send a request while it has fewer than `units` of its class in flight.
@@ -55,8 +57,8 @@ pub(crate) struct Credit {
 }
 
 /// Identifies the client of a write. All writes without an author have the same one.
-pub(crate) fn hash_author(author: Option<&str>) -> u64 {
-    xxh3_64(author.unwrap_or_default().as_bytes())
+pub(crate) fn identify_client(author: Option<&str>) -> ClientId {
+    ClientId::from_name(author.unwrap_or_default().as_bytes())
 }
 
 impl SizeClass {

@@ -75,7 +75,7 @@ impl Node {
         let shared_pools = || {
             let [commits, reads, evaluations] = [(); 3].map(|()| store.runtime().clone());
             let thread_count = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
-            ThreadPools { commits, reads, evaluations, thread_count }
+            ThreadPools { control: commits.clone(), commits, reads, evaluations, thread_count }
         };
         let reservation = tables.memory().create_reservation(MemoryClass::Cache);
         let branches =

@@ -46,7 +46,9 @@ pub struct NodeOptions {
 /// Keeps a flood of requests, or a slow one, from delaying the commits of every other process.
 #[derive(Clone)]
 pub struct ThreadPools {
-    /// Runs the committers of this process.
+    /// Runs the publishers and the heartbeats, whose delay would cause a takeover.
+    pub control: Runtime,
+    /// Runs the remainder of the committers of this process.
     pub commits: Runtime,
     /// Runs the reads that other processes forward.
     pub reads: Runtime,

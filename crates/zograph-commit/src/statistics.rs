@@ -44,6 +44,7 @@ define_counters! {
     ReservationWaits "reservation_waits" "Times that a request waited for a conflicting reservation.",
     DuplicateAttempts "duplicate_attempts" "Copies of an attempt that was already received.",
     ExpiredAttempts "expired_attempts" "Attempts too old to be checked for duplicates.",
+    AbandonedWrites "abandoned_writes" "Writes that were dropped or stopped because their client had gone.",
     RepeatedAttempts "repeated_attempts" "Attempts sent after one with an unknown outcome.",
     SubmittedRequests "submitted_requests" "Requests sent to the committer through the store.",
     Intents "intents" "Intent puts started.",

@@ -2,7 +2,8 @@
 //!
 //! A committer works for every server. On the threads of HTTP, the requests of this one server
 //! could take its time, even if they are only parsed and refused. Heavy evaluations have a third
-//! set of threads, so that the operating system preempts them for both others.
+//! set of threads, so that the operating system preempts them for both others. So do publishers and
+//! heartbeats, because a committer whose backlog delays them is replaced by a colder one.
 
 use std::io;
 
@@ -16,15 +17,15 @@ struct Pool {
 }
 
 pub(crate) struct CommitPool {
+    control: Pool,
     commits: Pool,
     evaluations: Pool,
 }
 
 impl Pool {
-    /// Starts as many threads as the calling task's runtime has.
-    fn start(thread_name: &str) -> io::Result<Self> {
+    fn start(thread_name: &str, thread_count: usize) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
-            .worker_threads(Handle::current().metrics().num_workers())
+            .worker_threads(thread_count)
             .thread_name(thread_name)
             .enable_all()
             .build()?;
@@ -41,8 +42,18 @@ impl Drop for Pool {
 }
 
 impl CommitPool {
+    /// Sizes the pools by the threads of the calling task's runtime.
     pub(crate) fn start() -> io::Result<Self> {
-        Ok(Self { commits: Pool::start("commit")?, evaluations: Pool::start("evaluation")? })
+        let thread_count = Handle::current().metrics().num_workers();
+        Ok(Self {
+            control: Pool::start("control", thread_count)?,
+            commits: Pool::start("commit", thread_count)?,
+            evaluations: Pool::start("evaluation", thread_count)?,
+        })
+    }
+
+    pub(crate) fn get_control_handle(&self) -> Handle {
+        self.control.handle.clone()
     }
 
     pub(crate) fn get_handle(&self) -> Handle {
@@ -52,6 +63,7 @@ impl CommitPool {
     /// These pools, and the calling task's runtime for reads.
     pub(crate) fn get_thread_pools(&self) -> ThreadPools {
         ThreadPools {
+            control: zograph_store::Runtime::from_handle(self.get_control_handle()),
             commits: zograph_store::Runtime::from_handle(self.get_handle()),
             reads: zograph_store::Runtime::from_handle(Handle::current()),
             evaluations: zograph_store::Runtime::from_handle(self.evaluations.handle.clone()),

@@ -165,14 +165,19 @@ impl Server {
             tokio::spawn(async move { loaded_secret.prepare_credentials(None).await.is_ok() });
             let (member, zone) = (node.clone(), options.zone.clone());
             tokio::spawn(async move { member.join_cluster(zone).await });
-            PeerAcceptor::new(secret, commit_pool.get_handle(), move |request| {
-                let node = node.clone();
-                // The message has arrived, and credits bound the sum of such messages.
-                let reservation = (request.len() > MAX_SMALL_REQUEST_BYTES).then(|| {
-                    node.tables().memory().force_reserve(MemoryClass::Request, request.len())
-                });
-                async move { (node.handle_peer_request(request).await, reservation).0 }
-            })
+            PeerAcceptor::new(
+                secret,
+                commit_pool.get_control_handle(),
+                commit_pool.get_handle(),
+                move |request| {
+                    let node = node.clone();
+                    // The message has arrived, and credits bound the sum of such messages.
+                    let reservation = (request.len() > MAX_SMALL_REQUEST_BYTES).then(|| {
+                        node.tables().memory().force_reserve(MemoryClass::Request, request.len())
+                    });
+                    async move { (node.handle_peer_request(request).await, reservation).0 }
+                },
+            )
         });
         let (connections, shutdown) = Default::default();
         let frontend = Frontend { service, peers, tls: options.tls.clone(), connections, shutdown };

@@ -1,4 +1,5 @@
-//! The one token bucket that limits all hedges and retries to a share of the successful requests.
+//! The one token bucket that limits all hedges, retries and fallbacks of a process, to the store and to
+//! peers, to a share of the successful requests.
 
 use std::time::Duration;
 
@@ -19,6 +20,10 @@ const CAPACITY: f64 = 600.0;
 /// Tokens above the reserve decay with this time constant.
 const DECAY_TIME: Duration = Duration::from_secs(2);
 
+/// The answers of peers earn nothing while the store's redundant requests have cost half of this more
+/// than its successes have earned. Otherwise they would pay for a storm against a failing store.
+const MAX_STORE_DEBT: f64 = 100.0;
+
 /// Successes earn tokens and redundant requests spend them, so an outage empties the bucket.
 ///
 /// Only a reserve can be saved for long. Otherwise hundreds of mostly idle processes would spend
@@ -27,19 +32,40 @@ pub struct RetryBudget(Mutex<Balance>);
 
 struct Balance {
     tokens: f64,
+    store_debt: f64,
     updated_at: Instant,
 }
 
 impl Default for RetryBudget {
     fn default() -> Self {
-        Self(Mutex::new(Balance { tokens: RESERVE, updated_at: Instant::now() }))
+        Self(Mutex::new(Balance { tokens: RESERVE, store_debt: 0.0, updated_at: Instant::now() }))
     }
 }
 
 impl RetryBudget {
-    /// Earns the token of one successful request.
+    /// Earns the token of one successful call to a peer.
     pub fn record_success(&self) {
+        if self.0.lock().store_debt < MAX_STORE_DEBT / 2.0 {
+            self.try_add(RETRY_COST, 0.0);
+        }
+    }
+
+    pub(crate) fn record_store_success(&self) {
+        self.add_store_debt(-RETRY_COST);
         self.try_add(RETRY_COST, 0.0);
+    }
+
+    pub(crate) fn try_acquire_store_retry(&self) -> bool {
+        self.try_acquire_retry().then(|| self.add_store_debt(RETRY_COST)).is_some()
+    }
+
+    pub(crate) fn try_acquire_store_hedge(&self) -> bool {
+        self.try_acquire_hedge().then(|| self.add_store_debt(HEDGE_COST)).is_some()
+    }
+
+    fn add_store_debt(&self, token_count: f64) {
+        let debt = &mut self.0.lock().store_debt;
+        *debt = (*debt + token_count).clamp(0.0, MAX_STORE_DEBT);
     }
 
     /// Asks to repeat a request that has failed.
@@ -79,6 +105,20 @@ mod tests {
     fn drain_budget(budget: &RetryBudget) -> [usize; 2] {
         [RetryBudget::try_acquire_hedge, RetryBudget::try_acquire_retry]
             .map(|acquire| std::iter::from_fn(|| acquire(budget).then_some(())).count())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_of_peers_do_not_pay_for_retries_against_a_failing_store() {
+        let budget = RetryBudget::default();
+        let count_retries = |acquire_retry: fn(&RetryBudget) -> bool| {
+            (0..1000)
+                .inspect(|_| budget.record_success())
+                .filter(|_| acquire_retry(&budget))
+                .count()
+        };
+        assert_eq!(count_retries(RetryBudget::try_acquire_store_retry), 140);
+        (0..100).for_each(|_| budget.record_store_success());
+        assert_eq!(count_retries(RetryBudget::try_acquire_retry), 1000);
     }
 
     #[tokio::test(start_paused = true)]

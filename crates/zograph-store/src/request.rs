@@ -17,8 +17,8 @@ use crate::error_log::ErrorLog;
 use crate::latency::LatencyEstimator;
 use crate::probe::PROBE_PREFIX;
 use crate::{
-    OperationStatistics, QueueLimits, Result, Runtime, StoreError, TransferProgress, TransferSize,
-    WorkContext, WorkPermit, WorkQueue, compute_backoff, run_hedged,
+    OperationStatistics, Priority, QueueLimits, Result, Runtime, StoreError, TransferProgress,
+    TransferSize, WorkContext, WorkPermit, WorkQueue, compute_backoff, run_hedged,
 };
 
 /// The timeout of an empty request. Transfer time at `TIMEOUT_BYTES_PER_SECOND` is added.
@@ -44,6 +44,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const SLOW_LINK_DURATION: Duration = Duration::from_secs(1);
 /// A hedge of a larger request takes bandwidth that a slow link lacks.
 const MAX_SMALL_BYTES: u64 = 64 << 10;
+/// No client waits for a background transfer, so a large one is hedged only against a lost request.
+const MIN_BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// A get that keeps receiving content may share its link, and gets up to this many timeouts.
 const MAX_TIMEOUT_COUNT: u32 = 10;
 
@@ -142,14 +144,14 @@ impl RequestSender {
 
     /// Takes a hedge from the budget and counts it, or returns `false`.
     pub(crate) fn try_acquire_hedge(&self) -> bool {
-        let is_granted = self.budget.try_acquire_hedge();
+        let is_granted = self.budget.try_acquire_store_hedge();
         self.statistics.lock().hedge_count += u64::from(is_granted);
         is_granted
     }
 
     /// Takes a retry from the budget and counts it, or returns `false`.
     pub(crate) fn try_acquire_retry(&self) -> bool {
-        let is_granted = self.budget.try_acquire_retry();
+        let is_granted = self.budget.try_acquire_store_retry();
         self.statistics.lock().retry_count += u64::from(is_granted);
         is_granted
     }
@@ -179,7 +181,12 @@ impl RequestSender {
         // A get may learn its size after it has started.
         let is_bulk = || size.get_bytes() > MAX_INTERACTIVE_BYTES;
         let result = if self.is_hedged {
-            let base_delay = self.latency.get_hedge_delay();
+            let mut base_delay = self.latency.get_hedge_delay();
+            if size.get_bytes() > MAX_SAMPLED_BYTES
+                && WorkContext::inherit_current().priority == Priority::Background
+            {
+                base_delay = base_delay.max(MIN_BACKGROUND_HEDGE_DELAY);
+            }
             let compute_delay = || {
                 base_delay
                     + Duration::from_secs_f64(size.get_bytes() as f64 / HEDGE_BYTES_PER_SECOND)
@@ -242,7 +249,7 @@ impl RequestSender {
         match &result {
             Ok(_) | Err(StoreError::NotFound { .. }) => {
                 self.success_count.fetch_add(1, Ordering::Relaxed);
-                self.budget.record_success();
+                self.budget.record_store_success();
                 self.statistics.lock().byte_count +=
                     if result.is_ok() { size.get_bytes() } else { 0 };
             }

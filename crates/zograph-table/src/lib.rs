@@ -24,6 +24,7 @@ mod response_cache;
 mod run;
 mod scan;
 mod shared_cache;
+mod starvation;
 mod table_store;
 mod verify;
 mod writer;

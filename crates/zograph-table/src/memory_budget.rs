@@ -4,15 +4,18 @@
 //! Each [`MemoryClass`] has a share that no other can take. Beyond its share it draws on a common
 //! pool, up to a maximum. A holder never waits for more memory, so holders cannot deadlock.
 
+use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify};
+use tokio::time::Instant;
 use zograph_store::StoreError;
 
 use crate::Result;
+use crate::starvation::StarvationGuard;
 
 /// The capacity of the block cache, unless one is chosen.
 pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
@@ -27,6 +30,9 @@ const RESERVABLE_PERCENT: u64 = 75;
 
 /// The measured headroom is read again when this much has been reserved beyond the shares.
 const MEASUREMENT_INTERVAL_BYTES: usize = 8 << 20;
+
+/// A request can starve if its first size is at least the maximum of its class divided by this.
+const STARVATION_DIVISOR: usize = 256;
 
 /// What memory is reserved for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,6 +118,7 @@ struct Account {
     /// Orders the callers of `wait_and_reserve`, and wakes the first.
     queue: Mutex<()>,
     release: Notify,
+    starvation: parking_lot::Mutex<StarvationGuard>,
 }
 
 type Evictor = Box<dyn Fn() + Send + Sync>;
@@ -137,6 +144,8 @@ pub struct Reservation {
     class: MemoryClass,
     byte_count: usize,
     wakes_queue: bool,
+    /// The first size that a large request has declared or asked for, until it is refused or shrinks.
+    request_size: Option<NonZeroUsize>,
 }
 
 impl MemoryBudget {
@@ -156,6 +165,7 @@ impl MemoryBudget {
             used_bytes: AtomicUsize::new(0),
             queue: Mutex::default(),
             release: Notify::new(),
+            starvation: parking_lot::Mutex::default(),
         });
         let free_bytes = AtomicIsize::new((common_percent * percent_bytes) as isize);
         let (evictors, measure_headroom, unmeasured_bytes) = Default::default();
@@ -219,7 +229,13 @@ impl MemoryBudget {
 
     /// Returns an empty reservation that can grow.
     pub fn create_reservation(&self, class: MemoryClass) -> Reservation {
-        Reservation { budget: self.clone(), class, byte_count: 0, wakes_queue: false }
+        Reservation {
+            budget: self.clone(),
+            class,
+            byte_count: 0,
+            wakes_queue: false,
+            request_size: None,
+        }
     }
 
     /// Reserves `byte_count`, or fails with `Overloaded`.
@@ -340,12 +356,13 @@ impl Reservation {
 
     /// Sets the size to `byte_count`, or keeps it and fails with `Overloaded`. Shrinking succeeds.
     pub fn try_resize(&mut self, byte_count: usize) -> Result<()> {
-        let (budget, class) = (&self.budget, self.class);
         let added_bytes = byte_count.saturating_sub(self.byte_count);
         if added_bytes == 0 {
             self.force_resize(byte_count);
             return Ok(());
         }
+        self.check_turn(byte_count)?;
+        let (budget, class) = (&self.budget, self.class);
         budget.run_evictors(class, added_bytes);
         if budget.try_add(class, added_bytes) {
             self.byte_count = byte_count;
@@ -355,9 +372,54 @@ impl Reservation {
                 "the memory of the process is in use: class {name} holds {used_bytes} bytes, and \
                  cannot reserve {added_bytes} more"
             );
+            // A turn helps only if the other reservations of its class are in the way.
+            if byte_count <= used_bytes + budget.compute_available_bytes(class) {
+                self.record_refusal(class);
+            }
+            self.request_size = None;
             return Err(StoreError::Overloaded { message });
         }
         Ok(())
+    }
+
+    /// Says by which `size` a resend of the request is known, if it reserves in varying steps.
+    pub fn declare_request_size(&mut self, size: usize) {
+        self.request_size = NonZeroUsize::new(size);
+    }
+
+    /// Records that other requests of `class` have left no room for this one. If that happens
+    /// repeatedly, new ones are refused until it has had its turn.
+    pub fn record_refusal(&mut self, class: MemoryClass) {
+        let account = self.budget.get_account(class);
+        if let Some(size) = self.request_size.take()
+            && size.get() >= account.max_bytes / STARVATION_DIVISOR
+        {
+            account.starvation.lock().record_refusal(size.get(), Instant::now());
+        }
+    }
+
+    /// Refuses the first `byte_count` of a large request during the turn of another.
+    fn check_turn(&mut self, byte_count: usize) -> Result<()> {
+        if self.byte_count > 0 || !matches!(self.class, MemoryClass::Request | MemoryClass::Write) {
+            return Ok(());
+        }
+        self.request_size = self.request_size.or(NonZeroUsize::new(byte_count));
+        let size = self.request_size.map_or(0, NonZeroUsize::get);
+        if self
+            .budget
+            .get_account(self.class)
+            .starvation
+            .lock()
+            .admits_request(size, Instant::now())
+        {
+            return Ok(());
+        }
+        let name = CLASSES[self.class as usize].1;
+        let message = format!(
+            "the memory of the process is in use: class {name} is kept for a large request that was \
+             refused repeatedly"
+        );
+        Err(StoreError::Overloaded { message })
     }
 
     /// Like [`try_resize`](Self::try_resize), and moves the reservation to `class`.
@@ -365,12 +427,19 @@ impl Reservation {
         if class == self.class {
             return self.try_resize(byte_count);
         }
-        *self = self.budget.try_reserve(class, byte_count)?;
+        let mut moved = self.budget.create_reservation(class);
+        moved.request_size = self.request_size;
+        moved.try_resize(byte_count)?;
+        *self = moved;
         Ok(())
     }
 
     /// Sets the size to `byte_count`, as [`MemoryBudget::force_reserve`] does.
     pub fn force_resize(&mut self, byte_count: usize) {
+        if let Some(size) = self.request_size.take_if(|_| byte_count < self.byte_count) {
+            let starvation = &self.budget.get_account(self.class).starvation;
+            starvation.lock().record_success(size.get(), Instant::now());
+        }
         if byte_count != self.byte_count {
             self.budget.change_usage(self.class, byte_count as isize - self.byte_count as isize);
             self.byte_count = byte_count;

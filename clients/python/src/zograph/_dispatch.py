@@ -307,7 +307,7 @@ class Race:
         if not is_new or server.is_unresponsive(now) or len(used) >= _MAX_COPY_COUNT:
             return True
         is_slow = now - self._copies[-1].start_time >= self._hedge_delay_s
-        if is_stalled or (is_slow and self._pool.take_hedge_token()):
+        if is_stalled or (is_slow and self._pool.budget.try_acquire_hedge()):
             self._token_count += not is_stalled
             self._start_copy(server)
         return True

@@ -8,14 +8,14 @@ import time
 from collections.abc import Collection, Sequence
 from urllib.parse import urlsplit
 
+from ._budget import RetryBudget
+
 # A server with a pending request gets a probe after this much silence, and as long to answer it.
 PROBE_INTERVAL_S = 0.25
 # A server that has failed gets no request for this long, unless all have failed.
 _EXCLUSION_S = 1.0
 _MIN_HEDGE_DELAY_S = 0.05
 _MIN_LATENCY_SAMPLE_COUNT = 5
-_MAX_HEDGE_TOKENS = 10.0
-_HEDGE_TOKENS_PER_CALL = 0.1
 # Independent of `random.seed`, which would make processes choose and retry alike.
 RANDOM = random.SystemRandom()
 
@@ -63,7 +63,7 @@ class ServerPool:
         self._turns = itertools.count(RANDOM.randrange(len(urls)))
         self._lock = threading.Lock()
         self._latencies: dict[str, _Latency] = {}
-        self._hedge_tokens = _MAX_HEDGE_TOKENS
+        self.budget = RetryBudget()
 
     def choose_server(self, used: Collection[Server]) -> Server:
         """Returns the healthy server with the fewest pending requests, if possible not `used`."""
@@ -98,14 +98,7 @@ class ServerPool:
             return math.inf
         return max(2 * latency.mean_s + 4 * latency.deviation_s, _MIN_HEDGE_DELAY_S)
 
-    def take_hedge_token(self) -> bool:
-        with self._lock:
-            has_token = self._hedge_tokens >= 1
-            self._hedge_tokens -= has_token
-            return has_token
-
-    def record_success(self, endpoint: str, latency_s: float, refunded_tokens: int) -> None:
+    def record_success(self, endpoint: str, latency_s: float, refunded_count: int) -> None:
         with self._lock:
             self._latencies.setdefault(endpoint, _Latency(latency_s)).add_sample(latency_s)
-            tokens = self._hedge_tokens + refunded_tokens + _HEDGE_TOKENS_PER_CALL
-            self._hedge_tokens = min(tokens, _MAX_HEDGE_TOKENS)
+        self.budget.record_success(refunded_count)

@@ -10,6 +10,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from . import errors
+from ._budget import RESEND_INTERVAL_S
 from ._dispatch import Attempts, Dispatcher, Race, Request
 from ._json import encode_json
 from ._servers import RANDOM
@@ -125,7 +126,12 @@ class Session:
                 is_retried &= attempts.is_repeatable or not attempts.is_uncertain
                 if not is_retried or now + delay_s >= first_failure_time + timeout_s:
                     raise
-            await self.transport.sleep(delay_s)
+                await self.transport.sleep(delay_s)
+                is_free = isinstance(error, errors.WriteInProgressError | errors.StoreDeniedError)
+                while not (is_free or self._dispatcher.pool.budget.try_acquire_resend()):
+                    if time.monotonic() >= first_failure_time + timeout_s:
+                        raise
+                    await self.transport.sleep(RESEND_INTERVAL_S)
 
     async def send_idempotent(self, request: Request, response_type: type[T]) -> T:
         """Sends a request that changes no data, however often it is sent."""

@@ -6,7 +6,7 @@ use axum::body::{Body, HttpBody, to_bytes};
 use axum::http::{Method, Request, Response, StatusCode, header};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use zograph::{Error, ErrorCode};
 use zograph_server::{ErrorResponse, TIMEOUT_HEADER, get_status_code, is_timeout_error};
 use zograph_store::{Runtime, boxed_future, compute_backoff};
@@ -230,6 +230,11 @@ impl Client {
                 return Err(failure.error);
             }
             sleep(delay).await;
+            let remaining_time = self.retry_timeout.saturating_sub(failure_time.elapsed());
+            let is_free = is_denied || failure.error.code == ErrorCode::WriteInProgress;
+            if !is_free && timeout(remaining_time, self.pool.acquire_resend()).await.is_err() {
+                return Err(failure.error);
+            }
             retry_index += 1;
         }
     }

@@ -21,9 +21,13 @@ const EXCLUSION_PERIOD: Duration = Duration::from_secs(1);
 const STREAM_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const MIN_LATENCY_SAMPLE_COUNT: u64 = 5;
-/// The budget counts successful calls, and a copy of a slow request costs this many.
-const HEDGE_COST: u32 = 10;
-const MAX_HEDGE_BUDGET: u32 = 10 * HEDGE_COST;
+/// A success earns this many tokens of the budget, and a resend costs one. So the calls that an
+/// outage has delayed resume exponentially.
+const SUCCESS_TOKENS: u32 = 2;
+const HEDGE_COST: u32 = 10 * SUCCESS_TOKENS;
+const MAX_TOKENS: u32 = 10 * HEDGE_COST;
+/// Without tokens, all calls together resend this often.
+const RESEND_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Health {
@@ -62,7 +66,9 @@ pub(super) struct ServerPool {
     /// Never empty.
     pub(super) servers: Vec<Arc<Server>>,
     latencies: Mutex<BTreeMap<String, Latency>>,
-    hedge_budget: Mutex<u32>,
+    /// The tokens for copies and resends. Only successes earn them.
+    budget: Mutex<u32>,
+    next_resend_time: Mutex<Instant>,
 }
 
 impl ServerPool {
@@ -71,7 +77,8 @@ impl ServerPool {
         Self {
             servers: backends.into_iter().map(create_server).collect(),
             latencies: Mutex::default(),
-            hedge_budget: Mutex::new(MAX_HEDGE_BUDGET),
+            budget: Mutex::new(MAX_TOKENS),
+            next_resend_time: Mutex::new(Instant::now()),
         }
     }
 
@@ -150,8 +157,26 @@ impl ServerPool {
 
     /// Returns whether the budget has paid for one copy of a slow request.
     pub(super) fn pay_for_hedge(&self) -> bool {
-        let mut budget = self.hedge_budget.lock();
-        budget.checked_sub(HEDGE_COST).map(|remainder| *budget = remainder).is_some()
+        self.try_spend(HEDGE_COST)
+    }
+
+    /// Waits until the budget allows the resend of a failed request.
+    pub(super) async fn acquire_resend(&self) {
+        loop {
+            {
+                let (mut next_time, now) = (self.next_resend_time.lock(), Instant::now());
+                if self.try_spend(1) || now >= *next_time {
+                    *next_time = now + RESEND_INTERVAL;
+                    return;
+                }
+            }
+            sleep(RESEND_INTERVAL).await;
+        }
+    }
+
+    fn try_spend(&self, cost: u32) -> bool {
+        let mut budget = self.budget.lock();
+        budget.checked_sub(cost).map(|remainder| *budget = remainder).is_some()
     }
 
     pub(super) fn record_success(&self, endpoint: &str, sample: Duration, refunded_count: u32) {
@@ -161,7 +186,7 @@ impl ServerPool {
         latency.deviation = (3 * latency.deviation + sample.abs_diff(latency.mean)) / 4;
         latency.mean = (7 * latency.mean + sample) / 8;
         latency.sample_count += 1;
-        let mut budget = self.hedge_budget.lock();
-        *budget = MAX_HEDGE_BUDGET.min(*budget + 1 + refunded_count * HEDGE_COST);
+        let mut budget = self.budget.lock();
+        *budget = MAX_TOKENS.min(*budget + SUCCESS_TOKENS + refunded_count * HEDGE_COST);
     }
 }

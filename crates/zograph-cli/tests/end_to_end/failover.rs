@@ -221,6 +221,15 @@ async fn copies_of_slow_requests_stay_within_the_budget() {
 }
 
 #[tokio::test]
+async fn resends_of_refused_requests_stay_within_the_budget() {
+    let overloaded = ScriptedServer::start(&[Reply::Error(429, "throttled")], false).await;
+    let client = connect_client(&[&overloaded]).with_retry_timeout(Duration::from_secs(2));
+    let results = futures::future::join_all((0..100).map(|_| send_commit(&client))).await;
+    assert!(results.into_iter().all(|result| result.unwrap_err().code == ErrorCode::Throttled));
+    assert!((101..=100 + 200 + 50).contains(&overloaded.count_requests()));
+}
+
+#[tokio::test]
 async fn the_command_line_takes_several_servers_and_a_timeout() {
     let frozen = ScriptedServer::start(&[Reply::Receipt], true).await;
     let healthy = ScriptedServer::start(&[Reply::Receipt], false).await;

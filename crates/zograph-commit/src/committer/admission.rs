@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use zograph_store::{ClientId, Priority};
 use zograph_table::MemoryBudget;
 
-use super::credits::{CreditAllocator, PublisherLoad};
+use super::credits::{CreditAllocator, Overload, PublisherLoad};
 use super::decisions::DecisionCache;
-use super::request_queue::Priority;
 use crate::flow::{Cost, Credit, Demand, MAX_COST_UNITS, PerClass, SenderId, SizeClass};
 use crate::format::{AttemptId, Reply};
 use crate::operations::{Attempt, JobOperation, Request};
@@ -28,8 +28,8 @@ const HEARTBEAT_RETRY_PERIOD: Duration = Duration::from_secs(3);
 pub(crate) type Answer = (Reply, Credit);
 
 pub(super) enum Admission {
-    /// The caller must evaluate the attempt. The channel closes if the epoch ends first.
-    New(oneshot::Receiver<Answer>, Priority),
+    /// The caller must queue the attempt for that priority and client. The channel closes if the epoch ends first.
+    New(oneshot::Receiver<Answer>, (Priority, ClientId)),
     /// Another copy is being evaluated or published.
     Duplicate(oneshot::Receiver<Answer>),
     Settled(Answer),
@@ -42,6 +42,8 @@ struct Pending {
     cost: Cost,
     /// Its key in `pending_writes`, if it has one.
     write_key: Option<WriteKey>,
+    /// Whether only `waiters` need its outcome.
+    is_cancellable: bool,
 }
 
 /// The digests of a write ID and of its payload.
@@ -149,7 +151,9 @@ impl AttemptTable {
     ) -> Option<(oneshot::Receiver<Answer>, u64)> {
         let &(original_id, nonce) = self.pending_writes.get(key).filter(|it| it.0 != id)?;
         let (waiter, receiver) = oneshot::channel();
-        self.pending.get_mut(&original_id)?.waiters.push(waiter);
+        let original = self.pending.get_mut(&original_id)?;
+        original.waiters.push(waiter);
+        self.credits[original.cost.class].record_copy();
         Some((receiver, nonce))
     }
 
@@ -166,6 +170,7 @@ impl AttemptTable {
         &mut self,
         attempt: &Attempt,
         write_key: Option<WriteKey>,
+        came_through_store: bool,
         now: Instant,
     ) -> Admission {
         let (waiter, receiver) = oneshot::channel();
@@ -203,14 +208,21 @@ impl AttemptTable {
         if let (Some(key), Request::Write { nonce, .. }) = (write_key, &*attempt.request) {
             self.pending_writes.insert(key, (attempt.id, *nonce));
         }
-        self.pending.insert(attempt.id, Pending { waiters: vec![waiter], sender, cost, write_key });
-        let priority = match attempt.request.has_priority() {
-            true => Priority::Control,
-            false if attempt.is_light_client => Priority::Light,
-            false if is_limited => Priority::Excess,
-            false => Priority::Normal,
-        };
-        Admission::New(receiver, priority)
+        let has_priority = attempt.request.has_priority();
+        let is_cancellable = !has_priority && !came_through_store;
+        let pending = Pending { waiters: vec![waiter], sender, cost, write_key, is_cancellable };
+        self.pending.insert(attempt.id, pending);
+        let priority = if has_priority { Priority::Control } else { Priority::Commit };
+        // Writes beyond their sender's credit must not delay those of the same token through other senders.
+        let client = ClientId(attempt.request.identify_client().0 ^ u64::from(is_limited));
+        Admission::New(receiver, (priority, client))
+    }
+
+    /// Whether the pending attempt `id` is a write for which no call waits any longer.
+    pub(super) fn is_abandoned(&self, id: AttemptId) -> bool {
+        self.pending.get(&id).is_some_and(|pending| {
+            pending.is_cancellable && pending.waiters.iter().all(oneshot::Sender::is_closed)
+        })
     }
 
     /// Counts the `units` of requests that now wait only for the store.
@@ -225,24 +237,28 @@ impl AttemptTable {
         id: AttemptId,
         reply: Reply,
     ) -> Option<(Answer, Vec<oneshot::Sender<Answer>>)> {
-        let Pending { waiters, sender, cost, write_key } = self.pending.remove(&id)?;
+        let Pending { waiters, sender, cost, write_key, .. } = self.pending.remove(&id)?;
         write_key.inspect(|key| _ = self.pending_writes.remove(key));
         self.credits[cost.class].remove_pending(sender, cost.units);
         self.decisions.insert_reply(id, reply.clone());
         Some(((reply, self.compute_credit(sender, cost.class)), waiters))
     }
 
-    /// Answers a pending attempt that has waited too long for its evaluation, and shortens the queue.
-    pub(super) fn refuse_overdue_attempt(&mut self, id: AttemptId, reply: Reply) {
+    /// Answers a pending attempt that has left the queue without an evaluation.
+    pub(super) fn settle_dequeued_attempt(&mut self, id: AttemptId, reply: Reply) {
         let Some(&Pending { cost, .. }) = self.pending.get(&id) else { return };
-        self.credits[cost.class].record_overdue(cost.units);
+        self.credits[cost.class].record_dequeued(cost.units);
         if let Some((answer, waiters)) = self.settle_attempt(id, reply) {
             waiters.into_iter().for_each(|waiter| drop(waiter.send(answer.clone())));
         }
     }
 
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.credits[SizeClass::Small].is_overloaded()
+    }
+
     pub(super) fn shorten_queue(&mut self) {
-        self.credits[SizeClass::Small].shorten_queue();
+        self.credits[SizeClass::Small].shorten_queue(Overload::Sustained);
     }
 
     pub(super) fn close(&mut self) {
@@ -298,7 +314,7 @@ impl AttemptTable {
         let is_favored = attempt.is_light_client
             || attempt.request.has_priority()
             || self.credits[class].is_below_equal_share(attempt.sender);
-        let limit = self.credits[class].get_capacity() * if is_favored { 4 } else { 2 };
+        let limit = self.credits[class].get_burst_capacity() * if is_favored { 4 } else { 2 };
         (self.credits[class].get_pending_units() >= limit)
             .then_some("the branch's commit queue is full")
     }
@@ -310,6 +326,32 @@ mod tests {
 
     use super::*;
     use crate::format::JobId;
+
+    #[tokio::test]
+    async fn a_sender_beyond_its_credit_is_queued_apart_and_then_refused() {
+        let (runtime, now) = (Runtime::seeded(1), Instant::now());
+        let mut table = AttemptTable::new(&MemoryBudget::new(1 << 30), 10, 1, now);
+        let demand = Demand { in_flight: 0, waiting: 100, has_inherited_overload: false };
+        table.grant_credit(SenderId(1), SizeClass::Small, demand);
+        let mut admit_write = |sender, is_light_client| {
+            let attempt = Attempt {
+                id: AttemptId::generate(&runtime),
+                epoch: <_>::default(),
+                generation: 0,
+                sender: SenderId(sender),
+                is_light_client,
+                timeout_ms: 0,
+                request: Request::Write { write: <_>::default(), nonce: 0 }.into(),
+            };
+            match table.admit_attempt(&attempt, None, false, now) {
+                Admission::New(_, (_, client)) => Some(client),
+                _ => None,
+            }
+        };
+        let normal_client = admit_write(2, false).unwrap();
+        (1..20).for_each(|_| assert_ne!(admit_write(1, false).unwrap(), normal_client));
+        assert_eq!([false, true].map(|it| admit_write(1, it).is_some()), [false, true]);
+    }
 
     #[tokio::test]
     async fn a_job_is_not_aborted_for_heartbeats_that_a_backlog_has_refused() {
@@ -327,7 +369,7 @@ mod tests {
             };
             table.set_backlog_ratio(backlog_ratio);
             let admission =
-                table.admit_attempt(&attempt, None, start + Duration::from_secs(time_s));
+                table.admit_attempt(&attempt, None, false, start + Duration::from_secs(time_s));
             matches!(admission, Admission::New(..))
         };
         assert!(!is_admitted(JobOperation::Renew { id, timeout_ms: 1, progress: None }, 1.1, 0));

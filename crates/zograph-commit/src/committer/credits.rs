@@ -1,7 +1,9 @@
 //! Divides the capacity of one size class among the senders. A state machine without I/O.
 //!
-//! The capacity is what the committer can sequence in [`QUEUE_TIME`], plus the requests that only
-//! wait for the store. Refusals for contention and slow evaluations do not change it.
+//! The capacity is a queue, plus the requests that only wait for the store. A queue absorbs a burst,
+//! but one that never drains only adds latency, and clients answer latency with copies. So the queue
+//! shrinks with each kind of [`Overload`], and grows again while it is nearly empty.
+//! `journal/work-queues.md` has the measurements.
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
@@ -14,8 +16,28 @@ use crate::flow::{Credit, Demand, MAX_COST_UNITS, SenderId, SizeClass};
 /// A full queue takes this long to evaluate and sequence. Rates are measured over the same period.
 pub(super) const QUEUE_TIME: Duration = Duration::from_millis(400);
 
-/// The least queue after a request was overdue. It keeps the evaluations that wait for the store busy.
+/// The same while clients resend. It covers the time between two batches of replies.
+const RESENT_QUEUE_TIME: Duration = Duration::from_millis(60);
+
+/// The least queue under overload. It keeps the evaluations that wait for the store busy.
 pub(super) const MIN_OVERLOADED_QUEUE_UNITS: usize = 128;
+
+/// Clients resend if a period has this many copies, and one for every `MAX_UNITS_PER_COPY` that are sequenced.
+const MIN_COPY_COUNT: usize = 16;
+const MAX_UNITS_PER_COPY: usize = 8;
+
+/// An equal share of a short queue can be a single write. Without these further units, a sender would
+/// refuse writes that overlap by chance while the committer is idle.
+const SLACK_UNITS: usize = 3;
+
+/// The evidence that the queue is too long.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Overload {
+    /// The queue has overflowed, or a request has waited too long in it.
+    Sustained,
+    /// Clients send copies of writes that are not yet answered.
+    Resent,
+}
 
 /// What the publisher reports about the records that wait for the store.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +47,8 @@ pub(super) struct PublisherLoad {
     /// Durable records that wait only for a store that limits the rate of swaps. If they filled the
     /// queue, an idle committer would publish one queue per second.
     pub(super) deferred_count: usize,
+    /// Evaluations that wait for a replica or the store. They leave the threads idle.
+    pub(super) reading_count: usize,
 }
 
 #[derive(Default)]
@@ -43,9 +67,10 @@ pub(super) struct CreditAllocator {
     /// The bounds of `queue_limit`. The upper one bounds the whole capacity.
     limits: RangeInclusive<usize>,
     queue_limit: usize,
-    /// The lower bound of `queue_limit`. It is below that of `limits` from an overdue request until
-    /// the overload ends.
+    /// The lower bound of `queue_limit`. It is below that of `limits` until
+    /// `overload` ends.
     min_queue_limit: usize,
+    overload: Option<Overload>,
     shares: HashMap<SenderId, Share>,
     /// The sums over `shares`.
     pending: usize,
@@ -56,6 +81,10 @@ pub(super) struct CreditAllocator {
     fair_share: usize,
     period_start: Instant,
     sequenced_in_period: usize,
+    /// The units that were sequenced in `QUEUE_TIME`, at the rate of the previous period.
+    drained_units: usize,
+    copies_in_period: usize,
+    is_period_overloaded: bool,
     publisher: PublisherLoad,
 }
 
@@ -81,6 +110,10 @@ impl CreditAllocator {
             fair_share: usize::MAX,
             period_start: now,
             sequenced_in_period: 0,
+            drained_units: 0,
+            copies_in_period: 0,
+            is_period_overloaded: false,
+            overload: None,
             publisher: PublisherLoad::default(),
         }
     }
@@ -88,7 +121,18 @@ impl CreditAllocator {
     /// The units that may be pending.
     pub(super) fn get_capacity(&self) -> usize {
         let publishing = if self.publisher.is_behind { 0 } else { self.publishing };
-        (self.queue_limit + publishing).min(*self.limits.end()) + self.publisher.deferred_count
+        let reading = if self.overload.is_some() { self.publisher.reading_count } else { 0 };
+        (self.queue_limit + reading + publishing).min(*self.limits.end())
+            + self.publisher.deferred_count
+    }
+
+    /// Like the capacity, but it includes the credits that were granted before the queue shrank.
+    pub(super) fn get_burst_capacity(&self) -> usize {
+        self.get_capacity().max(*self.limits.start().min(self.limits.end()))
+    }
+
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.overload.is_some()
     }
 
     pub(super) fn get_pending_units(&self) -> usize {
@@ -103,6 +147,9 @@ impl CreditAllocator {
 
     /// Answers a sender that has requests waiting, and keeps the room for them.
     pub(super) fn grant_credit(&mut self, sender: SenderId, demand: Demand) -> Credit {
+        if demand.has_inherited_overload {
+            self.shorten_queue(Overload::Sustained);
+        }
         let total = demand.in_flight.saturating_add(demand.waiting).min(u32::MAX as usize);
         let share = self.shares.entry(sender).or_default();
         share.peak_demands[0] = share.peak_demands[0].max(total);
@@ -119,6 +166,9 @@ impl CreditAllocator {
 
     /// Counts an admitted request, and returns whether its sender's credit is limited.
     pub(super) fn add_pending(&mut self, sender: SenderId, units: usize) -> bool {
+        if self.pending - self.publishing >= self.queue_limit {
+            self.shorten_queue(Overload::Sustained);
+        }
         let share = self.shares.entry(sender).or_default();
         let arrived = share.promised.min(units);
         share.promised -= arrived;
@@ -134,19 +184,47 @@ impl CreditAllocator {
         self.sequenced_in_period += units;
     }
 
-    /// Counts a request that is refused after its wait, which shows that the queue is too long.
-    pub(super) fn record_overdue(&mut self, units: usize) {
+    /// Counts a pending request that leaves the queue without an evaluation.
+    pub(super) fn record_dequeued(&mut self, units: usize) {
         self.publishing += units;
-        self.shorten_queue();
     }
 
-    /// Limits the queue to what is sequenced in [`QUEUE_TIME`], until the overload ends.
-    pub(super) fn shorten_queue(&mut self) {
-        if self.min_queue_limit > MIN_OVERLOADED_QUEUE_UNITS {
-            self.min_queue_limit = MIN_OVERLOADED_QUEUE_UNITS;
-            self.queue_limit =
-                self.queue_limit.min(self.sequenced_in_period.max(self.min_queue_limit));
+    /// Counts a write that a client has sent again while it is pending.
+    pub(super) fn record_copy(&mut self) {
+        self.copies_in_period += 1;
+        if self.copies_in_period
+            >= MIN_COPY_COUNT.max(self.sequenced_in_period / MAX_UNITS_PER_COPY)
+        {
+            self.shorten_queue(Overload::Resent);
         }
+    }
+
+    /// Gives up the room for a burst until the overload ends. Large requests have none.
+    pub(super) fn shorten_queue(&mut self, overload: Overload) {
+        if self.class == SizeClass::Large {
+            return;
+        }
+        self.is_period_overloaded = true;
+        self.overload = self.overload.max(Some(overload));
+        let min = if self.overload == Some(Overload::Resent) {
+            MIN_OVERLOADED_QUEUE_UNITS / 2
+        } else {
+            MIN_OVERLOADED_QUEUE_UNITS
+        };
+        if self.min_queue_limit > min {
+            self.min_queue_limit = min;
+            let limit = self.compute_target_units().max(self.min_queue_limit);
+            self.queue_limit = self.queue_limit.min(limit);
+        }
+    }
+
+    /// The units that are sequenced in the time that a full queue may take.
+    fn compute_target_units(&self) -> usize {
+        let queue_time = match self.overload {
+            Some(Overload::Resent) => RESENT_QUEUE_TIME,
+            _ => QUEUE_TIME,
+        };
+        (self.drained_units as f64 * queue_time.div_duration_f64(QUEUE_TIME)) as usize
     }
 
     /// Removes a request that was sequenced and is now answered.
@@ -167,8 +245,15 @@ impl CreditAllocator {
             SizeClass::Small => capacity.div_ceil(sender_count),
             SizeClass::Large => 0,
         };
+        let slack = match self.overload {
+            None => 0,
+            // The backlog of a sender that has no part in the overload may exceed a short queue's share.
+            Some(_) if !share.is_limited => guaranteed.max(SLACK_UNITS),
+            Some(_) if self.pending - self.publishing < self.queue_limit / 2 => SLACK_UNITS,
+            Some(_) => 0,
+        };
         let available =
-            capacity.saturating_sub(used_by_others).min(self.fair_share).max(guaranteed);
+            capacity.saturating_sub(used_by_others).min(self.fair_share).max(guaranteed) + slack;
         let desired = share.get_desired_credit(self.class);
         share.is_limited = available < desired;
         Credit { units: desired.min(available), is_limited: share.is_limited }
@@ -181,15 +266,19 @@ impl CreditAllocator {
         if elapsed < QUEUE_TIME {
             return;
         }
-        let drained = self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed);
+        self.drained_units =
+            (self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed)) as usize;
         // The limit falls gradually, so that one slow period refuses nothing.
-        let limit = (drained as usize).max(self.queue_limit * 3 / 4);
+        let limit = self.compute_target_units().max(self.queue_limit * 3 / 4);
         // Nothing is sequenced while the state loads, and senders then keep their backlog.
-        if self.sequenced_in_period > 0 && self.pending - self.publishing < self.min_queue_limit / 4
-            || self.shares.is_empty()
-        {
+        let has_drained = self.sequenced_in_period > 0
+            && self.pending - self.publishing < self.min_queue_limit / 4;
+        if !self.is_period_overloaded && (has_drained || self.shares.is_empty()) {
             self.min_queue_limit = (self.min_queue_limit * 2).min(*self.limits.start());
+            self.overload.take_if(|_| self.min_queue_limit == *self.limits.start());
         }
+        self.is_period_overloaded = false;
+        self.copies_in_period = 0;
         self.queue_limit = limit.max(self.min_queue_limit).min(*self.limits.end());
         (self.period_start, self.sequenced_in_period, self.promised) = (now, 0, 0);
         self.shares.retain(|_, share| {
@@ -222,7 +311,10 @@ mod tests {
     use super::*;
 
     fn ask(allocator: &mut CreditAllocator, sender: u64, waiting: usize) -> (usize, bool) {
-        let credit = allocator.grant_credit(SenderId(sender), Demand { in_flight: 0, waiting });
+        let credit = allocator.grant_credit(
+            SenderId(sender),
+            Demand { in_flight: 0, waiting, has_inherited_overload: false },
+        );
         (credit.units, credit.is_limited)
     }
 
@@ -239,6 +331,29 @@ mod tests {
         assert_eq!(ask(&mut allocator, 1, 5000), (100, true));
         assert_eq!(ask(&mut allocator, 2, 5000), (50, true));
         assert_eq!(ask(&mut allocator, 3, 1), (10, false));
+    }
+
+    #[test]
+    fn the_queue_shrinks_with_each_kind_of_overload_and_recovers_afterwards() {
+        let (mut now, sender) = (Instant::now(), SenderId(1));
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 4096..=4096, now);
+        let mut run_periods = |backlog_units, copy_count| {
+            allocator.add_pending(sender, backlog_units);
+            for _ in 0..10 {
+                now += QUEUE_TIME;
+                allocator.add_pending(sender, 1000);
+                allocator.record_sequenced(1000);
+                (0..copy_count).for_each(|_| allocator.record_copy());
+                allocator.remove_pending(sender, 1000);
+                allocator.update_load(PublisherLoad::default(), now);
+            }
+            allocator.record_dequeued(backlog_units);
+            allocator.remove_pending(sender, backlog_units);
+            allocator.get_capacity()
+        };
+        let phases = [(3000, 100), (4096, 0), (100, 200), (0, 0)];
+        let capacities = phases.map(|(units, copy_count)| run_periods(units, copy_count));
+        assert_eq!(capacities, [4096, 1000, 150, 4096]);
     }
 
     #[test]
@@ -279,7 +394,7 @@ mod tests {
         allocator.add_pending(sender, 3000);
         allocator.record_sequenced(3000);
         assert_eq!(allocator.get_capacity(), 3100);
-        allocator.update_load(PublisherLoad { is_behind: true, deferred_count: 0 }, now);
+        allocator.update_load(PublisherLoad { is_behind: true, ..<_>::default() }, now);
         assert_eq!(allocator.get_capacity(), 100);
     }
 }

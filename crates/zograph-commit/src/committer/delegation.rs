@@ -148,6 +148,10 @@ impl Delegator {
             call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
         }
     }
+
+    pub(super) fn count_calls(&self) -> usize {
+        MAX_CALL_COUNT - self.call_permits.available_permits()
+    }
 }
 
 impl Drop for Delegation {

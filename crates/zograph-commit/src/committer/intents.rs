@@ -3,11 +3,13 @@
 //! An intent repeats the earlier batches that are not yet durable. A batch is then durable as soon
 //! as the first of several overlapping puts finishes, rather than after the slowest earlier one.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::{AbortHandle, Abortable, Aborted};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use zograph_store::{StoreError, Task, encode_tagged};
@@ -41,6 +43,9 @@ const MAX_EARLY_HEDGE_BYTES: usize = 128 << 10;
 const MAX_HEDGE_AGE: Duration = Duration::from_millis(500);
 
 const MAX_REPEAT_DELAY: Duration = Duration::from_secs(2);
+
+/// Copies of fewer bytes than this do not fill even a slow link.
+const MIN_CONGESTION_BYTES: usize = 256 << 10;
 
 /// While puts fail, heartbeats stop. After an outage, one must succeed before the stall timeout.
 const MAX_FAILURE_REPEAT_DELAY: Duration = Duration::from_millis(250);
@@ -86,6 +91,9 @@ struct StartedIntent {
     last_position: u64,
     state: PutState,
     started_at: Instant,
+    /// A put that is in flight then is lost, or shares a slow link.
+    late_at: Instant,
+    abort_handle: AbortHandle,
     time_ms: u64,
     batches: Vec<Arc<SharedBatch>>,
 }
@@ -100,8 +108,10 @@ pub(super) struct IntentPipeline {
     last_closed_at: Option<Instant>,
     /// The puts that have failed since the last success.
     failure_count: u32,
-    /// Each put yields its intent's number, and whether it is durable.
-    pub(super) puts: FuturesUnordered<Task<(u64, bool)>>,
+    /// When redundant puts were last aborted.
+    congested_at: Option<Instant>,
+    /// Each put that is not aborted yields its intent's number, and whether it is durable.
+    pub(super) puts: FuturesUnordered<Task<Result<(u64, bool), Aborted>>>,
 }
 
 impl SharedBatch {
@@ -116,9 +126,20 @@ impl StartedIntent {
         (self.previous_position..self.last_position).contains(&position)
     }
 
+    fn abort_put(&mut self) {
+        if self.state == PutState::InFlight {
+            self.state = PutState::Failed;
+            self.abort_handle.abort();
+        }
+    }
+
     fn to_reference(&self, epoch: Epoch) -> IntentRef {
         IntentRef { epoch, number: self.number, last_position: self.last_position }
     }
+}
+
+fn estimate_transfer_time(byte_count: usize) -> Duration {
+    Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64)
 }
 
 fn send_replies(committer: &Committer, replies: Vec<(AttemptId, Reply)>) {
@@ -144,6 +165,7 @@ impl IntentPipeline {
             next_number: 0,
             last_closed_at: None,
             failure_count: 0,
+            congested_at: None,
             puts: FuturesUnordered::new(),
         }
     }
@@ -179,6 +201,10 @@ impl IntentPipeline {
         self.batches.iter().filter(|batch| positions.contains(&batch.snapshot.position()))
     }
 
+    pub(super) fn has_open_group(&self) -> bool {
+        self.open_group.is_some()
+    }
+
     pub(super) fn push_group(&mut self, mut group: Group) {
         match &mut self.open_group {
             None => self.open_group = Some(group),
@@ -206,6 +232,7 @@ impl IntentPipeline {
             let max_time = now + MAX_FAILURE_REPEAT_DELAY;
             self.batches.iter_mut().for_each(|it| it.repeat_at = it.repeat_at.min(max_time));
         }
+        self.abort_redundant_puts(now);
         let is_put_due = |batch: &UnconfirmedBatch| !batch.is_durable && batch.repeat_at <= now;
         while let Some(last_index) = self.batches.iter().rposition(is_put_due) {
             if self.acquire_put(&self.batches[last_index], now) {
@@ -218,15 +245,64 @@ impl IntentPipeline {
         repeats.map(|batch| batch.repeat_at).chain(next_batch_at).min()
     }
 
+    /// The puts in flight that hold the record after `position`, oldest first.
+    fn list_puts(&self, position: u64) -> impl Iterator<Item = &StartedIntent> {
+        self.intents.iter().filter(move |it| it.state == PutState::InFlight && it.extends(position))
+    }
+
+    /// One late put may be lost, but two of the same batch show that the link or the store is the
+    /// bottleneck. Each copy then slows the others, so this keeps only one put of each batch.
+    fn abort_redundant_puts(&mut self, now: Instant) {
+        let undurable = || self.batches.iter().filter(|batch| !batch.is_durable);
+        let positions = || undurable().map(|batch| batch.shared.batch.previous_position);
+        let count_late = |position| self.list_puts(position).filter(|it| it.late_at <= now).count();
+        if undurable().next().is_none_or(|batch| now < batch.closed_at + MAX_HEDGE_AGE)
+            || undurable().map(|batch| batch.byte_count).sum::<usize>() < MIN_CONGESTION_BYTES
+            || positions().all(|position| count_late(position) < 2)
+        {
+            return;
+        }
+        let (mut kept_numbers, mut covered_position) = (Vec::new(), 0);
+        for position in positions() {
+            if position >= covered_position
+                && let Some(put) =
+                    self.list_puts(position).min_by_key(|it| Reverse(it.last_position))
+            {
+                kept_numbers.push(put.number);
+                covered_position = put.last_position;
+            }
+        }
+        let redundant = self.intents.iter_mut().filter(|it| !kept_numbers.contains(&it.number));
+        redundant.for_each(StartedIntent::abort_put);
+        self.congested_at = Some(now);
+    }
+
+    /// Whether redundant puts were aborted recently enough for the next copy to have had its try.
+    fn is_congested(&self, now: Instant) -> bool {
+        self.congested_at.is_some_and(|time| now < time + MAX_REPEAT_DELAY * 2)
+    }
+
+    /// Whether another put of `batch` would take more from the link than it is likely to gain.
+    fn has_enough_puts(&self, batch: &UnconfirmedBatch, now: Instant) -> bool {
+        let put_count = self.list_puts(batch.shared.batch.previous_position).count();
+        let Some(congested_at) = self.congested_at.filter(|_| self.is_congested(now)) else {
+            return batch.byte_count >= MIN_CONGESTION_BYTES && put_count >= 2;
+        };
+        // The remaining put may be lost, so the batch that delays all others gets a copy now and then.
+        let first = self.batches.iter().find(|batch| !batch.is_durable);
+        let is_due = now >= congested_at + MAX_REPEAT_DELAY
+            && first.is_some_and(|first| Arc::ptr_eq(&first.shared, &batch.shared));
+        put_count > usize::from(is_due)
+    }
+
     /// Takes a put that only repeats `batch` from the store's budget for hedges and retries.
     fn acquire_put(&self, batch: &UnconfirmedBatch, now: Instant) -> bool {
         let store = self.committer.scope.store();
-        let position = batch.shared.batch.previous_position;
-        let is_in_flight =
-            |it: &StartedIntent| it.state == PutState::InFlight && it.extends(position);
+        let is_in_flight = self.list_puts(batch.shared.batch.previous_position).next().is_some();
         match batch.put_count {
             0 => true,
-            _ if now < batch.closed_at + MAX_HEDGE_AGE && self.intents.iter().any(is_in_flight) => {
+            _ if self.has_enough_puts(batch, now) => false,
+            _ if is_in_flight && now < batch.closed_at + MAX_HEDGE_AGE => {
                 store.try_acquire_put_hedge()
             }
             _ => store.try_acquire_put_retry(),
@@ -277,7 +353,10 @@ impl IntentPipeline {
 
     /// Removes the batches up to `position`, which a stored head has confirmed.
     pub(super) fn take_confirmed(&mut self, position: u64) -> Vec<UnconfirmedBatch> {
-        self.intents.retain(|intent| intent.last_position > position);
+        // Aborting a put closes its connection, so that is done only where the link is scarce.
+        let is_congested = self.is_congested(Instant::now());
+        let confirmed = self.intents.extract_if(.., |intent| intent.last_position <= position);
+        confirmed.filter(|_| is_congested).for_each(|mut intent| intent.abort_put());
         let count = self.batches.partition_point(|batch| batch.snapshot.position() <= position);
         self.batches.drain(..count).collect()
     }
@@ -312,15 +391,18 @@ impl IntentPipeline {
     /// Puts the batch at `last_index`, with as many earlier ones as are needed and fit.
     fn start_put(&mut self, last_index: usize, now: Instant) {
         let committer = self.committer.clone();
+        let repeats_batches =
+            committer.get_publish_options().repeats_batches && !self.is_congested(now);
         let (mut first_index, mut repeated_bytes) = (last_index, 0);
         for index in (0..last_index).rev() {
             repeated_bytes += self.batches[index].byte_count;
-            if repeated_bytes > MAX_REPEATED_BYTES
-                || !self.committer.get_publish_options().repeats_batches
-            {
+            if repeated_bytes > MAX_REPEATED_BYTES || !repeats_batches {
                 break;
             }
             if !self.batches[index].is_durable {
+                if self.has_enough_puts(&self.batches[index], now) {
+                    break;
+                }
                 first_index = index;
             }
         }
@@ -330,7 +412,7 @@ impl IntentPipeline {
         let indexes = first_index..=last_index;
         let byte_count: usize =
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
-        let transfer_time = Duration::from_micros((byte_count / BYTES_PER_MICROSECOND) as u64);
+        let transfer_time = estimate_transfer_time(byte_count);
         let mut repeat_delay = committer.scope.estimate_put_latency();
         if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES {
             // The first batch is often the only one, and then no later intent repeats it.
@@ -341,7 +423,7 @@ impl IntentPipeline {
         let undurable = self.batches.iter().filter(|batch| !batch.is_durable);
         let undurable_bytes: usize = undurable.map(|batch| batch.byte_count).sum();
         let is_duplicated = self.batches[last_index].put_count == 0
-            && self.committer.get_publish_options().repeats_batches
+            && repeats_batches
             && (MAX_REPEATED_BYTES + 1..=MAX_DUPLICATED_BYTES).contains(&undurable_bytes);
         let mut shared_batches = Vec::new();
         for batch in self.batches.range_mut(indexes) {
@@ -371,17 +453,21 @@ impl IntentPipeline {
         committer.scope.increment_counter(Counter::Intents);
         let previous_position = shared_batches[0].batch.previous_position;
         let last_position = shared_batches[shared_batches.len() - 1].batch.get_last_position();
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        let max_latency = MAX_HEDGE_AGE.max(committer.scope.estimate_put_latency() * 4);
         let intent = StartedIntent {
             number: self.next_number,
             previous_position,
             last_position,
             state: PutState::InFlight,
             started_at: Instant::now(),
+            late_at: Instant::now() + max_latency + estimate_transfer_time(byte_count),
+            abort_handle,
             time_ms,
             batches: shared_batches,
         };
         let put = self.create_put(&intent, byte_count > BLOCKING_BATCH_BYTES);
-        self.puts.push(committer.scope.runtime().spawn(put));
+        self.puts.push(committer.scope.runtime().spawn(Abortable::new(put, registration)));
         self.intents.push(intent);
         self.next_number += 1;
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
-use zograph_store::{Store, Task};
+use zograph_store::{Priority, Store, Task, WorkContext};
 use zograph_table::{MemoryClass, Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
@@ -39,7 +39,11 @@ const IDLE_TAIL_BYTES: u64 = 1 << 20;
 const LARGE_MERGE_ROWS: u64 = 2_000_000;
 const MAX_SMALL_MERGES: usize = 6;
 /// A server that takes a busy branch over first needs its cores for the writes that have waited.
-const FIRST_MERGE_DELAY: Duration = Duration::from_secs(1);
+const MIN_DEFERRAL: Duration = Duration::from_secs(1);
+/// Most overloads end sooner than this, and background work waits for that. A checkpoint waits only
+/// until the log has this multiple of its usual length, at which no write is refused yet.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
+const MAX_DEFERRED_LOG_FACTOR: usize = 3;
 const MERGE_FAILURE_DELAY: Duration = Duration::from_secs(5);
 
 /// After an outage, a job has this long to send a heartbeat before the committer aborts it.
@@ -66,6 +70,8 @@ struct Maintenance {
     exit_stage: ExitStage,
     tasks: FuturesUnordered<Task<Event>>,
     is_checkpointing: bool,
+    /// Since when writes have a backlog, from a takeover or an overload.
+    overload_start: Option<Instant>,
     busy_runs: BTreeSet<RunId>,
     /// The running small and large merges.
     merge_counts: [usize; 2],
@@ -89,9 +95,10 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         exit_stage: ExitStage::NotStarted,
         tasks: FuturesUnordered::new(),
         is_checkpointing: false,
+        overload_start: has_backlog.then(Instant::now),
         busy_runs: BTreeSet::new(),
         merge_counts: [0; 2],
-        next_merge_at: Instant::now() + FIRST_MERGE_DELAY * u32::from(has_backlog),
+        next_merge_at: Instant::now(),
         lone_reply_at: None,
         overdue_jobs: BTreeMap::new(),
         memtable_sample: (Instant::now(), 0),
@@ -157,6 +164,10 @@ impl Maintenance {
         }
         let (is_idle, pending_count) = {
             let attempts = committer.attempts.lock();
+            let overload_start = self.overload_start.unwrap_or_else(Instant::now);
+            self.overload_start = (attempts.is_overloaded()
+                || self.overload_start.is_some_and(|it| it.elapsed() < MIN_DEFERRAL))
+            .then_some(overload_start);
             (attempts.get_last_request_time().elapsed() > IDLE_TIMEOUT, attempts.count_pending())
         };
         let is_idle = is_idle || self.has_lone_request_ended(published, pending_count);
@@ -172,6 +183,10 @@ impl Maintenance {
             && self.tasks.is_empty()
     }
 
+    fn defers_work(&self) -> bool {
+        self.overload_start.is_some_and(|start| start.elapsed() < MAX_DEFERRAL)
+    }
+
     fn is_ready_to_exit(&self) -> bool {
         self.exit_stage != ExitStage::ServingWaiters
             && !self.is_checkpointing
@@ -179,7 +194,8 @@ impl Maintenance {
     }
 
     fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {
-        self.tasks.push(self.committer.scope.runtime().spawn(task));
+        let task = WorkContext::from(Priority::Background).run(task);
+        self.tasks.push(self.committer.scope.context.pools.evaluations.spawn(task));
     }
 
     fn has_burst_ended(&mut self, memtable_bytes: u64) -> bool {
@@ -208,6 +224,9 @@ impl Maintenance {
         let intent_limit = self.committer.scope.context.options.checkpoint_intent_count;
         let (intent_limit, byte_limit) = match is_leaving {
             true => (intent_limit.min(IDLE_TAIL_INTENTS), IDLE_TAIL_BYTES),
+            false if self.defers_work() => {
+                (intent_limit.saturating_mul(MAX_DEFERRED_LOG_FACTOR), CHECKPOINT_BYTES)
+            }
             false => (intent_limit, CHECKPOINT_BYTES),
         };
         let budget = self.committer.scope.context.tables.memory();
@@ -238,7 +257,7 @@ impl Maintenance {
         self.committer
             .unmerged_run_count
             .store(planned_count + self.busy_runs.len(), Ordering::Relaxed);
-        if Instant::now() < self.next_merge_at {
+        if Instant::now() < self.next_merge_at || self.defers_work() && !is_exiting {
             return;
         }
         plans.sort_by_key(|plan| std::cmp::Reverse(plan.runs.len()));

@@ -10,7 +10,6 @@
 mod admission;
 mod attempt_timer;
 mod checkpointer;
-mod cold_limit;
 mod credits;
 mod decisions;
 mod delegation;
@@ -23,7 +22,6 @@ mod maintenance;
 mod merger;
 mod publisher;
 mod recent_batches;
-mod request_queue;
 mod reservations;
 mod routes;
 mod scheduler;
@@ -40,7 +38,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
-use zograph_store::CommitterTimes;
+use zograph_store::{CommitterTimes, Priority, QueueLimits, WorkContext, WorkQueue};
 
 pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
@@ -56,7 +54,6 @@ use crate::operations::{Attempt, Request};
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable, WriteKey, compute_write_key};
 use attempt_timer::AttemptTimer;
-use cold_limit::ColdLimit;
 use delegation::Delegator;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
@@ -64,7 +61,7 @@ use publisher::EndReason;
 use recent_batches::RecentBatches;
 use reservations::Ticket;
 use routes::RouteMonitor;
-use scheduler::EvaluationQueue;
+use scheduler::{COLD_COUNT_PER_THREAD, EvaluationQueue};
 use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
 
 /// The time for all evaluations of one request. It leaves its sender time to learn the outcome.
@@ -83,7 +80,8 @@ pub(crate) struct Committer {
     fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
     evaluation_queue: Mutex<EvaluationQueue>,
-    cold_limit: ColdLimit,
+    /// One for each light evaluation that waits for the store.
+    cold_permits: WorkQueue,
     delegator: Delegator,
     light_inputs: mpsc::Sender<Input>,
     heavy_inputs: mpsc::UnboundedSender<(QueuedRequest, Evaluation)>,
@@ -139,7 +137,9 @@ impl Committer {
             fairness: Mutex::default(),
             next_ticket: AtomicU64::new(0),
             evaluation_queue: Mutex::default(),
-            cold_limit: ColdLimit::new(thread_count),
+            cold_permits: WorkQueue::new(QueueLimits::with_capacity(
+                COLD_COUNT_PER_THREAD * thread_count,
+            )),
             delegator: Delegator::new(cold_writes_per_s),
             light_inputs,
             heavy_inputs,
@@ -164,19 +164,16 @@ impl Committer {
             .attempts
             .lock()
             .set_backlog_ratio(publisher::compute_backlog_ratio(&stored.head, 0));
-        // The tasks that it spawns inherit its thread pool.
-        context
-            .pools
-            .commits
-            .spawn(committer.clone().run(stored, Inputs { light, heavy }))
-            .detach();
+        // The tasks that the publisher spawns inherit its thread pool and its priority.
+        let run = committer.clone().run(stored, Inputs { light, heavy });
+        context.pools.control.spawn(WorkContext::from(Priority::Commit).run(run)).detach();
         committer
     }
 
     async fn run(self: Arc<Self>, stored: Arc<StoredHead>, inputs: Inputs) {
         // Dropped on a panic too, so that no request waits for a committer that is gone.
         let mut guard = EndGuard { committer: self.clone(), end_reason: EndReason::Abandoned };
-        let runtime = self.scope.runtime();
+        let runtime = &self.scope.context.pools.commits;
         let (group_sender, groups) = mpsc::unbounded_channel();
         let sequencer = runtime.spawn(sequencer::run_sequencer(
             self.clone(),
@@ -257,7 +254,9 @@ impl Committer {
             return Some((answer, timer.compute_times(admitted_at, Instant::now())));
         }
         let answer = match self.admit_timed_attempt(attempt, write_key, false, timer.clone()) {
-            Admission::New(receiver, _) | Admission::Duplicate(receiver) => receiver.await.ok(),
+            Admission::New(receiver, _) | Admission::Duplicate(receiver) => {
+                self.wait_for_answer(id, receiver).await
+            }
             Admission::Settled(answer) => Some(answer),
             Admission::Closed => None,
         };
@@ -307,9 +306,10 @@ impl Committer {
             return Admission::Closed;
         }
         let now = Instant::now();
-        let admission = self.attempts.lock().admit_attempt(&attempt, write_key, now);
+        let admission =
+            self.attempts.lock().admit_attempt(&attempt, write_key, came_through_store, now);
         match &admission {
-            Admission::New(_, priority) => {
+            Admission::New(_, owner) => {
                 let queued = QueuedRequest {
                     id: attempt.id,
                     ticket: self.issue_ticket(),
@@ -324,7 +324,7 @@ impl Committer {
                     was_delegated: false,
                     checkpoint_reads: None,
                 };
-                self.queue_request(queued, Some(*priority));
+                self.queue_request(queued, Some(*owner));
             }
             Admission::Settled((Reply::Expired, _)) => {
                 self.scope.increment_counter(Counter::ExpiredAttempts)

@@ -94,9 +94,15 @@ pub(super) async fn run_publisher(
         {
             return EndReason::Abandoned;
         }
+        while publisher.is_accepting()
+            && let Ok(group) = groups.try_recv()
+        {
+            publisher.pipeline.push_group(group);
+        }
         let wakeup = publisher.start_requests(now);
         publisher.report_load(now);
-        let is_accepting = matches!(publisher.next.role, Role::Held { .. });
+        // Further records join the open batch when it is due, so they need not wake this thread.
+        let needs_group = publisher.is_accepting() && !publisher.pipeline.has_open_group();
         tokio::select! {
             biased;
             stored = committer.heads.wait_for_next_head(publisher.current.head.sequence) => {
@@ -108,20 +114,17 @@ pub(super) async fn run_publisher(
                     return end_reason;
                 }
             }
-            Some((number, is_durable)) = publisher.pipeline.puts.next() => {
+            Some(outcome) = publisher.pipeline.puts.next() => {
+                if let Ok((number, is_durable)) = outcome {
                 publisher.pipeline.record_put(number, is_durable);
+                }
             }
             Some(response) = publisher.swaps.requests.next() => {
                 if let Some((sequence, outcome)) = response {
                     publisher.swaps.handle_response(sequence, &outcome);
                 }
             }
-            Some(group) = groups.recv(), if is_accepting => {
-                publisher.pipeline.push_group(group);
-                while let Ok(group) = groups.try_recv() {
-                    publisher.pipeline.push_group(group);
-                }
-            }
+            Some(group) = groups.recv(), if needs_group => publisher.pipeline.push_group(group),
             () = committer.publisher_wakeup.notified() => {}
             () = sleep_until(wakeup) => {}
         }
@@ -149,6 +152,10 @@ impl Publisher {
         deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min)
     }
 
+    fn is_accepting(&self) -> bool {
+        matches!(self.next.role, Role::Held { .. })
+    }
+
     /// Whether a request or another process waits for the next head.
     fn is_urgent(&self) -> bool {
         self.committer.count_pending() > 0 || self.committer.is_contended()
@@ -166,10 +173,9 @@ impl Publisher {
             let record_count = self.next.state.position - position;
             deferred_count = record_count.min(MAX_DEFERRED_COUNT) as usize;
         }
-        self.committer
-            .attempts
-            .lock()
-            .update_load(PublisherLoad { is_behind, deferred_count }, now);
+        let reading_count = self.committer.count_reading_evaluations();
+        let load = PublisherLoad { is_behind, deferred_count, reading_count };
+        self.committer.attempts.lock().update_load(load, now);
     }
 
     fn is_swap_needed(&mut self, now: Instant) -> bool {

@@ -2,7 +2,7 @@
 //! evaluation threads as soon as its measured work makes it heavy. So the sequencer, the publisher
 //! and small writes share their threads with no step of more than about a millisecond.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -12,25 +12,26 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-use zograph_store::RequestTimer;
+use zograph_store::{ClientId, FairQueue, Priority, RequestTimer, WorkContext, WorkPermit};
 use zograph_table::{MemoryClass, run_with_row_class};
 
+use super::admission::Answer;
 use super::credits::MIN_OVERLOADED_QUEUE_UNITS;
 use super::evaluation::{Evaluation, QueuedRequest, evaluate_request};
-use super::request_queue::{Priority, RequestQueue};
 use super::sequencer::Input;
 use super::{Committer, EVALUATION_TIMEOUT, inbox};
 use crate::context::RunQueue;
-use crate::flow::{Cost, SizeClass, hash_author};
-use crate::format::Reply;
+use crate::flow::{Cost, SizeClass};
+use crate::format::{AttemptId, Reply};
 use crate::state::Meter;
 use crate::{Counter, Error, ErrorCode, Snapshot};
 
 /// With a task per request, a burst would queue thousands of tasks ahead of every step of a swap,
 /// and waiting processes would take the stalled head for a failed committer.
 const MAX_WORKER_COUNT: usize = 16;
+const WORKER_COUNT_PER_THREAD: usize = 4;
 
 /// A further worker starts when this many requests per worker are queued.
 const QUEUE_LENGTH_PER_WORKER: usize = 2;
@@ -38,6 +39,17 @@ const QUEUE_LENGTH_PER_WORKER: usize = 2;
 /// A small write that has waited this long for its evaluation is refused. The queue has room for a
 /// burst, which a committer that misses its cache could not evaluate before the senders' timeout.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(3);
+
+/// This many light evaluations may wait for the store. Their blocks are decoded on the committer's
+/// threads, which takes about 2 ms for each, and delays the writes that need none.
+pub(super) const COLD_COUNT_PER_THREAD: usize = 96;
+
+/// The order of the queue is fair over this many consecutive requests.
+const FAIRNESS_WINDOW: usize = 8;
+
+/// A heavy evaluation outlives its last caller by this much, so that a client that resends after its
+/// own timeout and `Retry-After` joins it instead of starting again.
+const RESEND_GRACE_PERIOD: Duration = Duration::from_secs(2);
 
 /// A worker yields after requests of this cost.
 const UNITS_PER_YIELD: usize = 8;
@@ -71,19 +83,97 @@ struct HeavyRequest {
     deadline: Instant,
 }
 
-#[derive(Default)]
 pub(super) struct EvaluationQueue {
-    requests: RequestQueue<QueuedRequest>,
+    requests: FairQueue<QueuedRequest>,
+    /// Where each attempt is in `requests`.
+    locations: HashMap<AttemptId, ((Priority, ClientId), u64)>,
+    /// The owners of the last requests that have started. Each holds one unit of `requests`.
+    recent_owners: VecDeque<(Priority, ClientId)>,
     /// The requests that have returned from a replica. They precede the others.
     delegated_requests: VecDeque<QueuedRequest>,
     worker_count: usize,
+}
+
+/// Removes an attempt from the queue if no other call waits for it.
+struct AnswerGuard<'a> {
+    committer: &'a Committer,
+    id: AttemptId,
+    receiver: oneshot::Receiver<Answer>,
 }
 
 /// An evaluation that has not finished.
 pub(super) struct Evaluating {
     future: BoxFuture<'static, Evaluation>,
     meter: Arc<Meter>,
-    cold_permit: Option<OwnedSemaphorePermit>,
+    cold_permit: Option<WorkPermit>,
+}
+
+impl Default for EvaluationQueue {
+    fn default() -> Self {
+        Self {
+            // The share of each priority is half of the window.
+            requests: FairQueue::new(4 * FAIRNESS_WINDOW),
+            locations: HashMap::new(),
+            recent_owners: VecDeque::new(),
+            delegated_requests: VecDeque::new(),
+            worker_count: 0,
+        }
+    }
+}
+
+impl EvaluationQueue {
+    fn push_request(&mut self, owner: (Priority, ClientId), queued: QueuedRequest) {
+        self.locations.insert(queued.id, (owner, queued.ticket.0));
+        self.requests.push_item(owner, queued.ticket.0, 1, queued);
+    }
+
+    fn pop_request(&mut self) -> Option<QueuedRequest> {
+        let queued = self.requests.pop_item()?;
+        self.recent_owners.extend(self.locations.remove(&queued.id).map(|(owner, _)| owner));
+        if self.recent_owners.len() >= FAIRNESS_WINDOW
+            && let Some(owner) = self.recent_owners.pop_front()
+        {
+            self.requests.release_units(owner, 1);
+        }
+        Some(queued)
+    }
+
+    fn remove_request(&mut self, id: AttemptId) -> Option<QueuedRequest> {
+        let (owner, position) = self.locations.remove(&id)?;
+        self.requests.remove_item(owner, position)
+    }
+
+    /// Removes the writes of a long queue that have waited for `MAX_QUEUE_TIME`.
+    fn remove_overdue_requests(&mut self) -> Vec<QueuedRequest> {
+        let mut excess_indexes = MIN_OVERLOADED_QUEUE_UNITS..self.requests.count_items();
+        if excess_indexes.is_empty() {
+            return Vec::new();
+        }
+        let overdue = self.requests.remove_first_items(Priority::Commit, |queued| {
+            let admitted_at = queued.deadline - EVALUATION_TIMEOUT;
+            admitted_at.elapsed() > MAX_QUEUE_TIME && excess_indexes.next().is_some()
+        });
+        overdue.iter().for_each(|queued| _ = self.locations.remove(&queued.id));
+        overdue
+    }
+}
+
+impl Drop for AnswerGuard<'_> {
+    fn drop(&mut self) {
+        if self.receiver.is_terminated() {
+            return;
+        }
+        self.receiver.close();
+        let Committer { attempts, evaluation_queue, scope, .. } = self.committer;
+        let mut attempts = attempts.lock();
+        if attempts.is_abandoned(self.id)
+            && evaluation_queue.lock().remove_request(self.id).is_some()
+        {
+            scope.increment_counter(Counter::AbandonedWrites);
+            // A sender that has only replaced its call then starts another attempt.
+            attempts.settle_dequeued_attempt(self.id, Reply::Expired);
+        }
+    }
 }
 
 impl Evaluating {
@@ -154,7 +244,7 @@ impl Evaluating {
                     }
                     false => now + (wait + own_duration) * 4 / 3 > own_deadline,
                 };
-                meter.is_shed.store(is_late, Relaxed);
+                meter.is_shed.fetch_or(is_late, Relaxed);
             }
             (start_deadline, is_new_entry) = (None, false);
             meter.start_slice();
@@ -180,14 +270,15 @@ impl Evaluating {
 }
 
 impl Committer {
-    /// `priority` is `None` for a request that has returned from a replica.
+    /// `owner` is `None` for a request that has returned from a replica.
     pub(super) fn queue_request(
         self: &Arc<Self>,
         queued: QueuedRequest,
-        priority: Option<Priority>,
+        owner: Option<(Priority, ClientId)>,
     ) {
         // The caller may run on another thread pool.
         let pool = &self.scope.context.pools.commits;
+        let work = WorkContext::from(Priority::Commit);
         // The memtables grow for as long as the two requests of a checkpoint wait, and credits
         // bound the large requests.
         if queued.request.is_internal() || queued.request.get_cost().class == SizeClass::Large {
@@ -203,20 +294,21 @@ impl Committer {
                     None => {}
                 }
             };
-            return pool.spawn(evaluation).detach();
+            return pool.spawn(work.run(evaluation)).detach();
         }
         let mut queue = self.evaluation_queue.lock();
-        match priority {
-            Some(priority) => queue.requests.push_item(queued, priority),
+        match owner {
+            Some(owner) => queue.push_request(owner, queued),
             None => queue.delegated_requests.push_back(queued),
         }
         let request_count = queue.requests.count_items() + queue.delegated_requests.len();
-        if queue.worker_count < MAX_WORKER_COUNT
+        if queue.worker_count
+            < MAX_WORKER_COUNT.min(WORKER_COUNT_PER_THREAD * self.scope.context.pools.thread_count)
             && request_count > queue.worker_count * QUEUE_LENGTH_PER_WORKER
         {
             queue.worker_count += 1;
             drop(queue);
-            pool.spawn(self.clone().run_worker()).detach();
+            pool.spawn(work.run(self.clone().run_worker())).detach();
         }
     }
 
@@ -280,9 +372,6 @@ impl Committer {
         let cold_permit = evaluating.cold_permit.take();
         if let Some(evaluation) = evaluation {
             let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;
-            if let Some(permit) = cold_permit {
-                self.cold_limit.release_permit(permit).await;
-            }
             return;
         }
         drop(cold_permit);
@@ -293,7 +382,7 @@ impl Committer {
             (self.scope.context.clone(), queued.request.get_cost());
         let start_deadline = Instant::now() + START_TIMEOUT + START_TIMEOUT_PER_UNIT * units as u32;
         let request = HeavyRequest {
-            client_id: hash_author(queued.request.get_write().and_then(|it| it.author.as_deref())),
+            client_id: queued.request.identify_client().0,
             thread_count: if is_urgent { usize::MAX } else { context.pools.thread_count },
             start_deadline: (!queued.request.has_priority())
                 .then_some(start_deadline.min(queued.deadline)),
@@ -301,6 +390,7 @@ impl Committer {
         };
         // The time limit of a query has started, and must exclude every wait for a thread.
         let timer = RequestTimer::start_queued();
+        let meter = evaluating.meter.clone();
         let sliced =
             async move { evaluating.run_heavy(&context.run_queues[class], request, timer).await };
         // Dropping the task at the end of the epoch frees its threads and memory for the successor.
@@ -310,7 +400,32 @@ impl Committer {
                 let _ = self.heavy_inputs.send((queued, evaluation));
             }
             () = self.wait_for_end() => {}
+            () = self.shed_if_abandoned(queued.id, &meter) => {}
         }
+    }
+
+    /// Stops a heavy evaluation once no call has waited for it for `RESEND_GRACE_PERIOD`. Never returns.
+    async fn shed_if_abandoned(&self, id: AttemptId, meter: &Meter) {
+        let mut awaited_at = Instant::now();
+        while awaited_at.elapsed() < RESEND_GRACE_PERIOD {
+            sleep(SHEDDING_INTERVAL).await;
+            if !self.attempts.lock().is_abandoned(id) {
+                awaited_at = Instant::now();
+            }
+        }
+        self.scope.increment_counter(Counter::AbandonedWrites);
+        meter.is_shed.store(true, Relaxed);
+        std::future::pending().await
+    }
+
+    /// Waits for the answer to the attempt `id`. If the last such call is dropped, the attempt leaves the queue.
+    pub(super) async fn wait_for_answer(
+        &self,
+        id: AttemptId,
+        receiver: oneshot::Receiver<Answer>,
+    ) -> Option<Answer> {
+        let mut guard = AnswerGuard { committer: self, id, receiver };
+        (&mut guard.receiver).await.ok()
     }
 
     async fn run_worker(self: Arc<Self>) {
@@ -334,7 +449,8 @@ impl Committer {
                     permit.send(Input::Evaluated(queued, evaluation));
                 } else if is_cold {
                     self.scope.increment_counter(Counter::ColdEvaluations);
-                    evaluating.cold_permit = self.cold_limit.acquire_permit().await;
+                    evaluating.cold_permit =
+                        self.cold_permits.acquire(&Priority::Commit.into(), 1).await.ok();
                     self.spawn_evaluation(queued, evaluating);
                 } else {
                     units += UNITS_PER_YIELD;
@@ -350,7 +466,12 @@ impl Committer {
 
     /// Whether requests wait because earlier ones have missed the cache.
     pub(crate) fn has_cold_backlog(&self) -> bool {
-        self.cold_limit.is_reached()
+        self.cold_permits.count_waiting() > 0
+    }
+
+    /// The number of light evaluations that wait for a replica or for the store.
+    pub(super) fn count_reading_evaluations(&self) -> usize {
+        self.cold_permits.get_held_units() + self.delegator.count_calls()
     }
 
     /// Whether replicas make most cold reads of the writes.
@@ -358,30 +479,16 @@ impl Committer {
         self.delegator.quota.is_delegating()
     }
 
-    /// Takes the `wait` of a local write whose earlier committer has failed. If it is overdue, the
-    /// backlog of all senders, with the copies that their clients have sent, would flood this one too.
-    pub(crate) fn record_inherited_wait(&self, wait: Duration) {
-        if wait > MAX_QUEUE_TIME {
+    pub(super) fn refuse_overdue_requests(&self) {
+        let overdue = self.evaluation_queue.lock().remove_overdue_requests();
+        if !overdue.is_empty() {
             self.attempts.lock().shorten_queue();
         }
-    }
-
-    /// Refuses the writes of a long queue that have waited for `MAX_QUEUE_TIME`.
-    pub(super) fn refuse_overdue_requests(&self) {
-        let is_overdue = |queued: &mut QueuedRequest| {
-            let admitted_at = queued.deadline - EVALUATION_TIMEOUT;
-            !queued.request.has_priority() && admitted_at.elapsed() > MAX_QUEUE_TIME
-        };
-        let take_overdue = || {
-            let requests = &mut self.evaluation_queue.lock().requests;
-            (requests.count_items() > MIN_OVERLOADED_QUEUE_UNITS)
-                .then(|| requests.pop_item_if(is_overdue))?
-        };
-        while let Some(queued) = take_overdue() {
+        for queued in overdue {
             self.scope.increment_counter(Counter::Throttled);
             let message = "the branch's committer cannot evaluate its queue in time";
             let reply = Reply::Declined(Error::new(ErrorCode::Throttled, message));
-            self.attempts.lock().refuse_overdue_attempt(queued.id, reply.clone());
+            self.attempts.lock().settle_dequeued_attempt(queued.id, reply.clone());
             if queued.came_through_store {
                 inbox::echo_reply(self, queued.id, reply);
             }
@@ -391,7 +498,7 @@ impl Committer {
     /// The worker must end if there is none.
     fn take_request(&self) -> Option<QueuedRequest> {
         let mut queue = self.evaluation_queue.lock();
-        let queued = queue.delegated_requests.pop_front().or_else(|| queue.requests.pop_item());
+        let queued = queue.delegated_requests.pop_front().or_else(|| queue.pop_request());
         queue.worker_count -= usize::from(queued.is_none());
         queued
     }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zograph_store::Runtime;
+use zograph_store::{ClientId, Runtime};
 
 use super::{Change, ChangeId, JobOperation, MaintenanceOperation, NameOperation, PinOperation};
-use crate::flow::{Cost, SenderId};
+use crate::flow::{Cost, SenderId, identify_client};
 use crate::format::{AttemptId, Epoch, JobId};
 use crate::{Error, ErrorCode, Result};
 
@@ -99,6 +99,10 @@ impl Request {
 
     pub(crate) fn get_payload_bytes(&self) -> usize {
         self.get_write().map_or(0, |write| write.payload.len())
+    }
+
+    pub(crate) fn identify_client(&self) -> ClientId {
+        identify_client(self.get_write().and_then(|write| write.author.as_deref()))
     }
 
     pub(crate) fn get_cost(&self) -> Cost {

@@ -1,19 +1,23 @@
 //! Runs the send windows of one branch: asks the committer for credit, and wakes the waiting writes.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Router;
-use super::window::{CREDIT_REFRESH_INTERVAL, Claimant, ClientActivity, SendWindow, Verdict};
+use super::window::{
+    CREDIT_REFRESH_INTERVAL, Claimant, ClientActivity, MIN_SILENCE, SendWindow, Verdict,
+};
 use crate::flow::{Cost, Credit, PerClass, SizeClass};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{PeerRequest, PeerResponse};
-use crate::{Counter, Error, ErrorCode, Result};
+use crate::{Counter, Error, ErrorCode, Result, Write};
 
 /// A request for credit that is unanswered for this long is sent again.
 const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,6 +33,8 @@ struct State {
     /// The epoch whose committer a task is asking for credit.
     asked_epochs: PerClass<Option<Epoch>>,
     clients: ClientActivity,
+    /// When each unanswered write arrived, by the hash of its ID.
+    open_writes: HashMap<u64, Instant>,
 }
 
 pub(crate) struct FlowControl(Mutex<State>);
@@ -38,6 +44,14 @@ pub(super) struct Permit {
     flow: Arc<FlowControl>,
     class: SizeClass,
     claimant: Claimant,
+}
+
+/// A write that this process has not yet answered.
+pub(super) struct OpenWrite<'a> {
+    flow: &'a FlowControl,
+    /// Its key in `open_writes`; `None` for a copy.
+    hash: Option<u64>,
+    pub(super) is_light_client: bool,
 }
 
 /// Removes a waiter whose caller is gone.
@@ -53,17 +67,29 @@ impl Default for FlowControl {
             ),
             asked_epochs: PerClass::default(),
             clients: ClientActivity::new(now),
+            open_writes: HashMap::new(),
         }))
     }
 }
 
 impl FlowControl {
-    /// Counts a write of `author`, and returns whether that is a light client.
-    pub(super) fn record_write(&self, author: Option<&str>) -> bool {
-        let clients = &mut self.0.lock().clients;
-        let is_light_client = clients.is_light_client(author);
-        clients.record_request(author, Instant::now());
-        is_light_client
+    /// Counts `write` for its client, and as a copy if it has long been open.
+    pub(super) fn open_write(self: &Arc<Self>, write: &Write) -> OpenWrite<'_> {
+        let (author, now) = (write.author.as_deref(), Instant::now());
+        let hash = xxh3_64(write.write_id.as_bytes());
+        let mut state = self.0.lock();
+        let is_light_client = state.clients.is_light_client(author);
+        state.clients.record_request(author, now);
+        let Some(&opened_at) = state.open_writes.get(&hash) else {
+            state.open_writes.insert(hash, now);
+            return OpenWrite { flow: self, hash: Some(hash), is_light_client };
+        };
+        if now >= opened_at + MIN_SILENCE {
+            let class = SizeClass::from_payload_bytes(write.payload.len());
+            state.windows[class].record_copy(now);
+            self.wake_waiters(state, class, true);
+        }
+        OpenWrite { flow: self, hash: None, is_light_client }
     }
 
     /// Takes a `credit` from the committer of `epoch`.
@@ -86,7 +112,7 @@ impl FlowControl {
         let mut state = self.lock_epoch(epoch);
         if state.epoch == epoch {
             let units = if is_proven { STORE_ROUTE_UNITS } else { UNPROVEN_STORE_ROUTE_UNITS };
-            state.windows[class].assume_credit(units, Instant::now());
+            state.windows[class].assume_credit(units, is_proven, Instant::now());
             self.wake_waiters(state, class, false);
         }
     }
@@ -97,7 +123,7 @@ impl FlowControl {
         if state.epoch.sequence < epoch.sequence {
             state.epoch = epoch;
             for class in [SizeClass::Small, SizeClass::Large] {
-                state.windows[class].set_credit(class.get_initial_credit(), Instant::now());
+                state.windows[class].start_epoch(Instant::now());
             }
         }
         state
@@ -124,6 +150,14 @@ impl Drop for Permit {
         let mut state = self.flow.0.lock();
         state.windows[self.class].remove_in_flight(self.claimant);
         self.flow.wake_waiters(state, self.class, false);
+    }
+}
+
+impl Drop for OpenWrite<'_> {
+    fn drop(&mut self) {
+        if let Some(hash) = self.hash {
+            self.flow.0.lock().open_writes.remove(&hash);
+        }
     }
 }
 
@@ -227,7 +261,7 @@ impl Router {
 
     async fn request_credit(&self, stored: &StoredHead, class: SizeClass) -> Option<Credit> {
         let (sender, demand) =
-            (self.scope.get_sender_id(), self.flow.0.lock().windows[class].get_demand());
+            (self.scope.get_sender_id(), self.flow.0.lock().windows[class].report_demand());
         if let Some(committer) = self.role.find_committer(stored.head.epoch).await {
             return committer.grant_credit(sender, class, demand);
         }

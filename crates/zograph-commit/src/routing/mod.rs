@@ -112,23 +112,15 @@ impl Router {
         last_error: &mut Option<Error>,
     ) -> Result<Receipt> {
         let (mut failure_count, mut vacancy_count) = (0, 0);
-        let (start, mut previous_epoch) = (Instant::now(), None);
-        let deadline = start + REQUEST_TIMEOUT;
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let plain_write = request.get_write().filter(|_| !request.has_priority());
-        let is_light_client =
-            plain_write.is_some_and(|write| self.flow.record_write(write.author.as_deref()));
+        let open_write = plain_write.map(|write| self.flow.open_write(write));
+        let is_light_client = open_write.as_ref().is_some_and(|write| write.is_light_client);
         loop {
             let is_repeated = may_have_effect.load(Relaxed);
             let head = self.find_committer_head(request.creates_head(), &mut vacancy_count).await;
             let error = match head {
                 Ok(stored) => {
-                    let epoch = stored.head.epoch;
-                    if previous_epoch.replace(epoch).is_some_and(|it| it != epoch)
-                        && plain_write.is_some()
-                        && let Some(committer) = self.role.find_committer(epoch).await
-                    {
-                        committer.record_inherited_wait(start.elapsed());
-                    }
                     let attempt = Attempt {
                         id: AttemptId::generate(self.scope.runtime()),
                         epoch: stored.head.epoch,

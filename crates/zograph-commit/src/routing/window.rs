@@ -8,14 +8,18 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use zograph_store::ClientId;
 
-use crate::flow::{Credit, Demand, SizeClass, hash_author};
+use crate::flow::{Credit, Demand, SizeClass, identify_client};
 
 /// A credit older than this is confirmed again before, or while, it causes refusals.
 pub(super) const CREDIT_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The requests of each client are counted with this half-life, and an unused credit ends after it.
 const ACTIVITY_PERIOD: Duration = Duration::from_secs(1);
+
+/// A committer that has not answered for this long has stalled, since a commit takes less.
+pub(super) const MIN_SILENCE: Duration = Duration::from_millis(250);
 
 /// Bounds what piles up for a committer that does not answer.
 const MAX_WAITING_COUNT: usize = 4096;
@@ -46,6 +50,12 @@ pub(super) struct SendWindow<Waiter> {
     class: SizeClass,
     credit: Credit,
     granted_at: Instant,
+    /// When a committer has last sent a credit.
+    answered_at: Option<Instant>,
+    /// When a write was last refused.
+    refused_at: Option<Instant>,
+    /// Whether the limit of `credit` is that of an earlier committer, and the present one has yet to learn of it.
+    has_inherited_overload: bool,
     in_flight_units: usize,
     /// The part of them that is from light clients.
     light_units: usize,
@@ -57,8 +67,7 @@ pub(super) struct SendWindow<Waiter> {
 
 /// The recent requests of each client, refused ones included.
 pub(super) struct ClientActivity {
-    /// By the hash of the author. All writes without one have the same client.
-    request_counts: HashMap<u64, usize>,
+    request_counts: HashMap<ClientId, usize>,
     total_count: usize,
     halved_at: Instant,
 }
@@ -69,6 +78,9 @@ impl<Waiter> SendWindow<Waiter> {
             class,
             credit: class.get_initial_credit(),
             granted_at: now,
+            answered_at: None,
+            refused_at: None,
+            has_inherited_overload: false,
             in_flight_units: 0,
             light_units: 0,
             waiting_units: 0,
@@ -77,8 +89,43 @@ impl<Waiter> SendWindow<Waiter> {
         }
     }
 
-    pub(super) fn get_demand(&self) -> Demand {
-        Demand { in_flight: self.in_flight_units, waiting: self.waiting_units }
+    pub(super) fn report_demand(&mut self) -> Demand {
+        let has_inherited_overload = std::mem::take(&mut self.has_inherited_overload);
+        Demand {
+            in_flight: self.in_flight_units,
+            waiting: self.waiting_units,
+            has_inherited_overload,
+        }
+    }
+
+    /// Whether small writes are being refused. Only a committer's answer ends that, because a
+    /// committer that is silent or has just been replaced has less capacity than before, not more.
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.class == SizeClass::Small
+            && self.credit.is_limited
+            && self.refused_at.is_some_and(|time| now < time + ACTIVITY_PERIOD)
+    }
+
+    /// Replaces the credit by the one that needs no grant.
+    fn reset_credit(&mut self, now: Instant) {
+        self.credit =
+            Credit { is_limited: self.is_overloaded(now), ..self.class.get_initial_credit() };
+    }
+
+    pub(super) fn start_epoch(&mut self, now: Instant) {
+        self.reset_credit(now);
+        self.has_inherited_overload = self.credit.is_limited;
+    }
+
+    /// Takes a second copy of an unanswered write. If the committer is silent, it cannot limit the
+    /// credit, and holding further writes would only draw further copies. A refusal has a `Retry-After`.
+    pub(super) fn record_copy(&mut self, now: Instant) {
+        if self.class == SizeClass::Small
+            && self.answered_at.is_none_or(|time| now >= time + MIN_SILENCE)
+        {
+            self.credit.is_limited = true;
+            self.refused_at = Some(now);
+        }
     }
 
     pub(super) fn has_waiters(&self) -> bool {
@@ -95,7 +142,7 @@ impl<Waiter> SendWindow<Waiter> {
         let lifetime =
             if self.credit.is_limited { CREDIT_REFRESH_INTERVAL } else { ACTIVITY_PERIOD };
         if self.in_flight_units == 0 && now >= self.granted_at + lifetime {
-            self.credit = self.class.get_initial_credit();
+            self.reset_credit(now);
         }
         let max_waiting_count = MAX_WAITING_COUNT << usize::from(claimant.is_light_client);
         let may_queue = claimant.is_light_client
@@ -105,6 +152,7 @@ impl<Waiter> SendWindow<Waiter> {
         } else if claimant.may_be_refused
             && (self.credit.is_limited && !may_queue || self.waiters.len() >= max_waiting_count)
         {
+            self.refused_at = Some(now);
             Verdict::Refuse
         } else {
             Verdict::Wait
@@ -135,12 +183,21 @@ impl<Waiter> SendWindow<Waiter> {
     }
 
     pub(super) fn set_credit(&mut self, credit: Credit, now: Instant) {
-        (self.credit, self.granted_at) = (credit, now);
+        self.credit = credit;
+        self.granted_at = now;
+        self.answered_at = Some(now);
     }
 
-    /// Raises the credit to `units` without a grant, for a committer that cannot be asked.
-    pub(super) fn assume_credit(&mut self, units: usize, now: Instant) {
-        self.set_credit(Credit { units: self.credit.units.max(units), is_limited: false }, now);
+    /// Raises the credit to `units` without a grant, for a committer that cannot be asked. Unless
+    /// `has_answered`, it may have failed, and an overload continues.
+    pub(super) fn assume_credit(&mut self, units: usize, has_answered: bool, now: Instant) {
+        let credit = Credit { units: self.credit.units.max(units), is_limited: false };
+        if has_answered {
+            self.set_credit(credit, now);
+        } else if !self.is_overloaded(now) {
+            self.credit = credit;
+            self.granted_at = now;
+        }
     }
 
     /// Removes the waiters that the credit covers, and counts them as in flight.
@@ -187,7 +244,7 @@ impl ClientActivity {
 
     /// Whether one more request leaves `author` at three quarters of the mean client, or below.
     pub(super) fn is_light_client(&self, author: Option<&str>) -> bool {
-        let own_count = self.request_counts.get(&hash_author(author)).copied().unwrap_or(0);
+        let own_count = self.request_counts.get(&identify_client(author)).copied().unwrap_or(0);
         let client_count = self.request_counts.len() + usize::from(own_count == 0);
         (own_count + 1) * client_count * 4 <= self.total_count * 3
     }
@@ -201,7 +258,7 @@ impl ClientActivity {
             });
             (self.total_count, self.halved_at) = (self.request_counts.values().sum(), now);
         }
-        *self.request_counts.entry(hash_author(author)).or_default() += 1;
+        *self.request_counts.entry(identify_client(author)).or_default() += 1;
         self.total_count += 1;
     }
 }
@@ -268,6 +325,23 @@ mod tests {
         window.set_credit(Credit { units: 0, is_limited: true }, now);
         assert_eq!(window.judge_claimant(CLAIMANT, now), Verdict::Refuse);
         assert_eq!(window.judge_claimant(CLAIMANT, now + CREDIT_REFRESH_INTERVAL), Verdict::Wait);
+    }
+
+    #[test]
+    fn a_copy_during_a_stall_starts_an_overload_that_only_a_committer_ends() {
+        let now = Instant::now();
+        let mut window = SendWindow::new(SizeClass::Small, now);
+        window.set_credit(Credit { units: 10, is_limited: false }, now);
+        window.record_copy(now);
+        assert_eq!(fill_window(&mut window, CLAIMANT, now), (10, Verdict::Wait));
+        let now = now + MIN_SILENCE;
+        window.record_copy(now);
+        window.assume_credit(64, false, now);
+        window.start_epoch(now);
+        assert_eq!(fill_window(&mut window, CLAIMANT, now), (0, Verdict::Refuse));
+        assert!(window.report_demand().has_inherited_overload);
+        window.set_credit(Credit { units: 12, is_limited: false }, now);
+        assert_eq!(fill_window(&mut window, CLAIMANT, now), (2, Verdict::Wait));
     }
 
     #[test]

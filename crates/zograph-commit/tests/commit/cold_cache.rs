@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use tokio::time::{Instant, advance, sleep, sleep_until};
+use tokio::time::{Instant, advance, sleep, sleep_until, timeout};
 use zograph_commit::{
     Branch, ErrorCode, Evaluator, MAIN_BRANCH, Node, NodeOptions, Result, Transaction,
 };
@@ -89,5 +89,17 @@ async fn queue_of_a_cold_committer_is_short_under_overload_and_takes_a_burst_aft
 
     offer_writes(&branch, 10, 3).await;
     assert!(offer_writes(&branch, 800, 1).await.iter().all(|(_, code)| code.is_none()));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn queued_writes_whose_clients_have_gone_are_not_evaluated() -> Result<()> {
+    let (_node, branch) = create_branch().await?;
+    let writes =
+        join_all((0..1000).map(|index| branch.write(create_write(&index.to_string(), "write"))));
+    assert!(timeout(Duration::from_millis(200), writes).await.is_err());
+    sleep(Duration::from_secs(5)).await;
+    let version = branch.write(create_write("last", "write")).await?.version;
+    assert!((10..500).contains(&version), "version {version}");
     Ok(())
 }

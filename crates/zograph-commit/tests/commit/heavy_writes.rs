@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
-use zograph_commit::{ErrorCode, NodeOptions, Result, Write};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use zograph_commit::{Counter, ErrorCode, NodeOptions, Result, Write};
 use zograph_emulator::Profile;
 
 use crate::cluster::{Cluster, create_write};
@@ -74,6 +74,25 @@ async fn heavy_writes_of_one_client_do_not_delay_those_of_another() -> Result<()
         )?;
         let is_late = |sample: &&Sample| sample.0.is_some() || sample.1.as_secs() >= 1;
         assert_eq!(samples.iter().find(is_late), None, "{light_rate}/s beside {heavy_rate}/s");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_evaluation_stops_unless_its_write_is_resent() -> Result<()> {
+    for is_resent in [false, true] {
+        let cluster = start_cluster().await?;
+        let (branch, write) = (cluster.get_main(0)?, create_write("slow", "compute k 8000 16000"));
+        assert!(timeout(Duration::from_secs(1), branch.write(write.clone())).await.is_err());
+        sleep(Duration::from_secs(1)).await;
+        if is_resent {
+            assert!(branch.write(write).await?.replayed);
+        } else {
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(cluster.sum_counter(Counter::AbandonedWrites), 1);
+            sleep(Duration::from_secs(10)).await;
+            assert!(!branch.write(write).await?.replayed);
+        }
     }
     Ok(())
 }

@@ -2,11 +2,13 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::Extensions;
 use axum::http::request::Parts;
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::time::sleep;
 use zograph::{Database, RequestMemory};
 use zograph_commit::{Error, ErrorCode, Result};
 
@@ -16,6 +18,7 @@ use crate::access::{Credential, Principal, Right};
 use crate::service::State;
 
 const MAX_LOGGED_QUERY_BYTES: usize = 4096;
+const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 fn truncate_text(text: &str, max_bytes: usize) -> String {
     text[..text.floor_char_boundary(max_bytes)].to_owned()
@@ -139,6 +142,20 @@ impl Caller {
     /// Fails if the caller has lost its rights since the request's headers arrived.
     pub(crate) async fn check_credential(&self) -> Result<()> {
         self.0.state.authenticator.check_credential(&self.0.credential).await
+    }
+
+    /// Waits until the caller has lost its rights, unless it has submitted a change by then.
+    pub(crate) async fn wait_for_revocation(&self) -> Error {
+        loop {
+            sleep(REVOCATION_CHECK_INTERVAL).await;
+            // Boxed, because few requests run for so long.
+            if let Err(error) = Box::pin(self.check_credential()).await
+                && error.code == ErrorCode::Unauthenticated
+                && !self.may_have_effect()
+            {
+                return error;
+            }
+        }
     }
 
     fn authorize_scope(&self, right: Right, branch: Option<&str>) -> Result<Database> {

@@ -8,17 +8,18 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::Request;
 use axum::http::{HeaderMap, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 use zograph::run_with_memory_budget;
 use zograph::stream::ErrorEncoder;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_store::{Phase, RequestTimer};
+use zograph_store::{Phase, Priority, RequestTimer, WorkContext};
 
 use super::admission::ClientId;
 use super::caller::Caller;
@@ -26,7 +27,7 @@ use super::error::ApiError;
 use super::host::has_local_host;
 use super::response_body::reserve_response;
 use super::slow_log::convert_to_ms;
-use super::timeout::{is_timeout_error, mark_timeout_error, parse_timeout};
+use super::timeout::{mark_timeout_error, parse_timeout};
 use crate::access::{Credential, build_missing_token_error};
 use crate::service::{AnonymousAccess, State};
 
@@ -47,6 +48,8 @@ pub(crate) async fn run_request(
     let parsed_timeout = parse_timeout(request.headers());
     let own_timeout = parsed_timeout.clone().ok().flatten();
     let own_timeout = own_timeout.filter(|&timeout| timeout < state.limits.request_timeout);
+    let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);
+    let mut work = WorkContext::new(Priority::Read, request_timeout);
     let handle = async {
         parsed_timeout?;
         let credential =
@@ -55,13 +58,20 @@ pub(crate) async fn run_request(
             Some(principal) => ClientId::Token(principal.name.clone()),
             None => ClientId::Address(remote_address),
         };
+        work.client = client.compute_hash();
+        let _guard = work.cancellation.insert(CancellationToken::new()).clone().drop_guard();
         let caller = Caller::new(state.clone(), credential, state.admission.admit_request(client)?);
         let memory = Arc::new(caller.clone());
         handler_memory = Arc::downgrade(&memory);
         let caller = admitted_caller.insert(caller);
         request.extensions_mut().insert(caller.clone());
-        let mut handler = pin!(run_with_memory_budget(memory, router.clone().oneshot(request)));
-        let Ok(response) = poll_fn(|context| caller.run_step(|| handler.poll_unpin(context))).await;
+        let mut handler =
+            pin!(work.run(run_with_memory_budget(memory, router.clone().oneshot(request))));
+        let Ok(response) = tokio::select! {
+            biased;
+            result = poll_fn(|context| caller.run_step(|| handler.poll_unpin(context))) => result,
+            error = caller.wait_for_revocation() => return Err(error),
+        };
         // A long poll returns rows that were committed long after its headers arrived. The outcome
         // of a change is never withheld.
         if !caller.may_have_effect() {
@@ -70,7 +80,6 @@ pub(crate) async fn run_request(
         let error_encoder = response.extensions().get().cloned();
         Ok(response.map(|body| check_streamed_chunks(caller, body, error_encoder)))
     };
-    let request_timeout = own_timeout.unwrap_or(state.limits.request_timeout);
     let result = {
         let handle = pin!(AssertUnwindSafe(handle).catch_unwind());
         timeout(request_timeout, timer.measure_future(handle)).await
@@ -79,6 +88,7 @@ pub(crate) async fn run_request(
         Some(caller) => caller.build_interruption_error(cause),
         None => Error::new(ErrorCode::Unavailable, cause),
     };
+    let has_own_timeout_passed = result.is_err() && own_timeout.is_some();
     let result = match result {
         Ok(Ok(result)) => result,
         Ok(Err(_)) => Err(build_interruption_error("the request's handler panicked")),
@@ -140,7 +150,7 @@ pub(crate) async fn run_request(
     }
     // Refusals and clients' own timeouts stay below the default level, because overload produces
     // them by the thousand.
-    match error.filter(|error| !is_timeout_error(error)).map(|error| error.code) {
+    match error.filter(|_| !has_own_timeout_passed).map(|error| error.code) {
         Some(ErrorCode::OutcomeUnknown | ErrorCode::Damaged | ErrorCode::Internal) => {
             log_request!(warn, "zograph::request", "request answered")
         }
@@ -156,26 +166,31 @@ fn get_loggable_message(error: &Error) -> Option<&str> {
     (error.code.is_fault() && error.code != ErrorCode::Internal).then_some(&error.message)
 }
 
-/// Aborts a streamed `body` at the first chunk for which `caller` has lost its rights. Unless that
-/// is its header, the chunk from `error_encoder` takes its place.
+/// Aborts a streamed `body` once `caller` has lost its rights, also while a chunk is computed. Unless
+/// that is its header, the chunk from `error_encoder` replaces it.
 fn check_streamed_chunks(caller: &Caller, body: Body, error_encoder: Option<ErrorEncoder>) -> Body {
     if body.size_hint().exact().is_some() {
         return body;
     }
     let caller = caller.clone();
-    let check_chunk = move |(index, chunk): (usize, Result<_, axum::Error>)| {
-        let (caller, encoder) = (caller.clone(), error_encoder.clone().filter(|_| index > 0));
+    let read_chunk = move |state: Option<(BodyDataStream, usize)>| {
+        let (caller, encoder) = (caller.clone(), error_encoder.clone());
         async move {
-            if chunk.is_ok()
-                && let Err(error) = caller.check_credential().await
-            {
-                let description = encoder.map(|encode| Ok(encode(&error)));
-                return description.into_iter().chain([Err(axum::Error::new(error))]).collect();
-            }
-            vec![chunk]
+            let (mut chunks, index) = state?;
+            let error = tokio::select! {
+                biased;
+                chunk = chunks.next() => match (chunk?, caller.check_credential().await) {
+                    (Ok(_), Err(error)) => error,
+                    (chunk, _) => return Some((vec![chunk], Some((chunks, index + 1)))),
+                },
+                error = caller.wait_for_revocation() => error,
+            };
+            let description = encoder.filter(|_| index > 0).map(|encode| Ok(encode(&error)));
+            Some((description.into_iter().chain([Err(axum::Error::new(error))]).collect(), None))
         }
     };
-    let chunks = body.into_data_stream().enumerate().then(check_chunk).flat_map(stream::iter);
+    let chunks = stream::unfold(Some((body.into_data_stream(), 0)), read_chunk);
+    let chunks = chunks.fuse().flat_map(stream::iter);
     Body::from_stream(chunks.or_else(|error| async move {
         tracing::debug!("a streamed result failed");
         tokio::time::sleep(ERROR_FLUSH_DELAY).await;

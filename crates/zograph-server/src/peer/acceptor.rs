@@ -1,5 +1,6 @@
 //! The answering side of peer connections.
 
+use std::collections::HashMap;
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
@@ -7,35 +8,47 @@ use std::sync::Arc;
 use axum::extract::Request;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt};
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Join};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use zograph_commit::{Error, ErrorCode, Result};
+use zograph_store::Priority;
 
 use super::frames::{
-    Frame, FrameReader, QueuedFrame, READ_TIMEOUT, get_permit_count, write_frames,
+    CANCELLATION_BIT, Frame, FrameReader, READ_TIMEOUT, get_permit_count, write_frames,
 };
-use super::handshake::{PeerSecret, Proofs, answer_upgrade, is_urgent_connection};
+use super::handshake::{PeerSecret, Proofs, answer_upgrade, parse_priority};
 use crate::tls::{ChannelBinding, Stream};
 
 /// Connections are not read while the running calls of all peers occupy this many bytes.
 const MAX_RUNNING_BYTES: usize = 512 << 20;
 
+/// The running calls of a connection, by ID. Dropping a sender cancels its call.
+type RunningCalls = Mutex<HashMap<u64, oneshot::Sender<()>>>;
+
+struct Call {
+    frame: Frame,
+    permit: Option<OwnedSemaphorePermit>,
+    cancellation: oneshot::Receiver<()>,
+}
+
 /// Accepts peer connections and runs their calls concurrently.
 pub(crate) struct PeerAcceptor {
     secret: Arc<PeerSecret>,
     handler: Box<dyn Fn(Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>,
-    /// Runs the urgent connections and their calls. The others stay on the runtime that accepts them.
-    runtime: Handle,
+    /// These run the connections of their priority. The others stay on the runtime that accepts them.
+    control_runtime: Handle,
+    commit_runtime: Handle,
     capacity: Arc<Semaphore>,
     connections: TaskTracker,
     shutdown: CancellationToken,
@@ -44,12 +57,14 @@ pub(crate) struct PeerAcceptor {
 impl PeerAcceptor {
     pub(crate) fn new<F: Future<Output = Bytes> + Send + 'static>(
         secret: Arc<PeerSecret>,
-        runtime: Handle,
+        control_runtime: Handle,
+        commit_runtime: Handle,
         handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
     ) -> Arc<Self> {
         Arc::new(Self {
             secret,
-            runtime,
+            control_runtime,
+            commit_runtime,
             handler: Box::new(move |request| handler(request).boxed()),
             capacity: Arc::new(Semaphore::new(MAX_RUNNING_BYTES)),
             connections: TaskTracker::new(),
@@ -73,9 +88,10 @@ impl PeerAcceptor {
                 tracing::debug!(%error, "incoming peer connection ended");
             }
         };
-        match is_urgent_connection(request.headers()) {
-            true => self.connections.spawn_on(serve, &self.runtime),
-            false => self.connections.spawn(serve),
+        match parse_priority(request.headers()) {
+            Priority::Control => self.connections.spawn_on(serve, &self.control_runtime),
+            Priority::Commit => self.connections.spawn_on(serve, &self.commit_runtime),
+            Priority::Read | Priority::Background => self.connections.spawn(serve),
         };
         Ok(response)
     }
@@ -96,17 +112,26 @@ impl PeerAcceptor {
         // Holds at most one reply per call, and closes after the last call's reply.
         let (replies, mut queue) = mpsc::unbounded_channel();
         let (calls, call_queue) = futures::channel::mpsc::unbounded();
+        let running_calls = &RunningCalls::default();
         let read = async {
-            let read = self.read_calls(FrameReader::new(reader), calls);
+            let read = self.read_calls(FrameReader::new(reader), calls, running_calls);
             self.shutdown.run_until_cancelled(read).await.unwrap_or(Ok(()))
         };
-        let transfer = async { tokio::try_join!(read, write_frames(writer, &mut queue)) };
+        let transfer = async {
+            let result = tokio::try_join!(read, write_frames(writer, &mut queue));
+            running_calls.lock().clear();
+            result
+        };
         // With a task per call, thousands of them would queue ahead of every step of a swap.
-        // A call outlives its connection, so the handler is never cancelled midway.
-        let answer = call_queue.for_each_concurrent(None, move |(frame, permit): QueuedFrame| {
-            let (call_id, replies) = (frame.call_id, replies.clone());
-            (self.handler)(frame.payload).map(move |payload| {
-                let _ = replies.send((Frame { call_id, payload }, None));
+        let answer = call_queue.for_each_concurrent(None, move |call| {
+            let Call { frame: Frame { call_id, payload }, permit, cancellation } = call;
+            let replies = replies.clone();
+            select((self.handler)(payload), cancellation).map(move |outcome| {
+                if let Either::Left((payload, cancellation)) = outcome {
+                    drop(cancellation);
+                    running_calls.lock().remove(&call_id);
+                    let _ = replies.send((Frame { call_id, payload }, None));
+                }
                 drop(permit);
             })
         });
@@ -119,12 +144,19 @@ impl PeerAcceptor {
     async fn read_calls(
         &self,
         mut reader: FrameReader<impl AsyncRead + Unpin>,
-        calls: futures::channel::mpsc::UnboundedSender<QueuedFrame>,
+        calls: futures::channel::mpsc::UnboundedSender<Call>,
+        running_calls: &RunningCalls,
     ) -> io::Result<()> {
         loop {
             let frame = reader.read_frame().await?;
+            if frame.call_id & CANCELLATION_BIT != 0 {
+                running_calls.lock().remove(&(frame.call_id ^ CANCELLATION_BIT));
+                continue;
+            }
+            let (canceller, cancellation) = oneshot::channel();
+            running_calls.lock().insert(frame.call_id, canceller);
             let permit = self.capacity.clone().acquire_many_owned(get_permit_count(&frame.payload));
-            let _ = calls.unbounded_send((frame, permit.await.ok()));
+            let _ = calls.unbounded_send(Call { frame, permit: permit.await.ok(), cancellation });
         }
     }
 }

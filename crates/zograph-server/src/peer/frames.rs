@@ -16,6 +16,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(6);
 
 const HEARTBEAT_CALL_ID: u64 = 0;
+/// A frame whose ID has this bit cancels the call with the remaining bits. It has no reply.
+pub(super) const CANCELLATION_BIT: u64 = 1 << 63;
 const HEADER_BYTES: usize = 12;
 /// Smaller payloads are copied through the buffers, larger ones bypass them.
 const BUFFER_BYTES: usize = 64 << 10;

@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use zograph_cluster::{Cluster, Lane, WeakCluster};
-use zograph_store::Store;
+use zograph_store::{Priority, Store};
 
 use super::store_proof::StoreProof;
 use crate::access::{read_optional_object, update_object};
@@ -35,7 +35,7 @@ pub(crate) const PEER_PATH: &str = "/v1/peer";
 const PROTOCOL: &str = "zograph-peer/4";
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
-/// `false` if no commit waits for the calls of the connection.
+/// `false` if no commit waits for the calls of the connection, and `control` for heartbeats.
 const URGENT_HEADER: &str = "zograph-urgent";
 const SECRET_KEY: &str = "access/peer-secret";
 
@@ -175,9 +175,13 @@ fn parse_header(headers: &HeaderMap, name: &str) -> io::Result<[u8; 32]> {
     Ok(bytes)
 }
 
-/// Whether the connection that an upgrade request with `headers` opens belongs on the commit threads.
-pub(super) fn is_urgent_connection(headers: &HeaderMap) -> bool {
-    headers.get(URGENT_HEADER).is_none_or(|value| value != "false")
+/// Returns the priority that selects the threads of the connection which `headers` open.
+pub(super) fn parse_priority(headers: &HeaderMap) -> Priority {
+    match headers.get(URGENT_HEADER).map(|value| value.as_bytes()) {
+        Some(b"control") => Priority::Control,
+        Some(b"false") => Priority::Read,
+        _ => Priority::Commit,
+    }
 }
 
 /// Returns the server's response to an upgrade request with `headers`.
@@ -221,10 +225,14 @@ pub(super) async fn connect_to_peer(
     };
 
     let nonce = rand::random();
-    let is_urgent = !matches!(lane, Lane::ReadServices | Lane::BackgroundServices);
+    let urgency = match lane {
+        Lane::Heartbeats => "control",
+        Lane::ReadServices | Lane::BackgroundServices => "false",
+        _ => "true",
+    };
     let request = Request::get(PEER_PATH)
         .header(header::HOST, authority)
-        .header(URGENT_HEADER, is_urgent.to_string())
+        .header(URGENT_HEADER, urgency)
         .header(header::CONNECTION, "upgrade")
         .header(header::UPGRADE, PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))

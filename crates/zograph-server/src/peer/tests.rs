@@ -33,18 +33,23 @@ impl Peer {
         tls: Option<TlsIdentity>,
         handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
     ) -> Self {
-        Self::start_on(Handle::current(), tls, handler).await
+        Self::start_on([(); 2].map(|()| Handle::current()), tls, handler).await
     }
 
-    /// Accepts connections on the calling task's runtime, and answers calls on `runtime`.
+    /// Accepts connections on the calling task's runtime, and answers urgent calls on the two others.
     async fn start_on<F: Future<Output = Bytes> + Send + 'static>(
-        runtime: Handle,
+        [control_runtime, commit_runtime]: [Handle; 2],
         tls: Option<TlsIdentity>,
         handler: impl Fn(Bytes) -> F + Send + Sync + 'static,
     ) -> Self {
         let store = Store::in_memory(Runtime::system());
         let service = Service::open(store.clone(), ServiceOptions::default()).await.unwrap();
-        let acceptor = PeerAcceptor::new(PeerSecret::new(store.clone()), runtime, handler);
+        let acceptor = PeerAcceptor::new(
+            PeerSecret::new(store.clone()),
+            control_runtime,
+            commit_runtime,
+            handler,
+        );
         let (listener, address) = bind_listener().await;
         let (peers, (connections, shutdown)) = (Some(acceptor.clone()), Default::default());
         let frontend = Arc::new(Frontend { service, peers, tls, connections, shutdown });
@@ -85,18 +90,44 @@ async fn service_calls_of_reads_stay_off_the_commit_threads() {
     let pool = CommitPool::start().unwrap();
     let get_thread_name =
         |_| async { Bytes::from(std::thread::current().name().unwrap().to_owned()) };
-    let peer = Peer::start_on(pool.get_handle(), None, get_thread_name).await;
+    let peer =
+        Peer::start_on([pool.get_control_handle(), pool.get_handle()], None, get_thread_name).await;
     let transport = peer.create_transport();
-    for lane in [Lane::Commits, Lane::ReadServices, Lane::BackgroundServices] {
+    for lane in [Lane::Heartbeats, Lane::Commits, Lane::ReadServices, Lane::BackgroundServices] {
         let thread_name = transport.call_in_lane(&peer.address, lane, Bytes::new()).await.unwrap();
         assert_eq!(thread_name == "commit", lane == Lane::Commits, "{lane:?}");
+        assert_eq!(thread_name == "control", lane == Lane::Heartbeats, "{lane:?}");
     }
+}
+
+#[tokio::test]
+async fn dropping_a_call_drops_its_handler() {
+    let (handler_sender, mut handlers) = tokio::sync::mpsc::unbounded_channel();
+    let peer = Peer::start(None, move |_| {
+        let (reply_sender, reply) = tokio::sync::oneshot::channel();
+        handler_sender.send(reply_sender).unwrap();
+        async { reply.await.unwrap() }
+    })
+    .await;
+    let transport = peer.create_transport();
+    let mut reply_sender = tokio::select! {
+        reply = transport.call(&peer.address, Bytes::new()) => panic!("unexpected {reply:?}"),
+        Some(reply_sender) = handlers.recv() => reply_sender,
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(30), reply_sender.closed()).await.unwrap();
+    let answer = async { handlers.recv().await.unwrap().send("reply".into()).unwrap() };
+    let (reply, ()) = tokio::join!(transport.call(&peer.address, Bytes::new()), answer);
+    assert_eq!(reply, Ok("reply".into()));
 }
 
 #[tokio::test]
 async fn calls_are_answered_while_the_accepting_runtime_is_blocked() {
     let pool = CommitPool::start().unwrap();
-    let peer = Peer::start_on(pool.get_handle(), None, |request| async { request }).await;
+    let peer =
+        Peer::start_on([pool.get_control_handle(), pool.get_handle()], None, |request| async {
+            request
+        })
+        .await;
     let transport = Arc::new(peer.create_transport());
     let start_call = || {
         let (transport, address) = (transport.clone(), peer.address.clone());

@@ -15,8 +15,8 @@ use tokio::time::{sleep, timeout};
 use zograph_commit::{Lane, Transport, TransportError};
 
 use super::frames::{
-    Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length, get_permit_count,
-    write_frames,
+    CANCELLATION_BIT, Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length,
+    get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, StoreClaim, connect_to_peer, create_other_store_error};
 
@@ -57,7 +57,7 @@ struct Calls {
     pending: HashMap<u64, oneshot::Sender<Reply>>,
 }
 
-/// Unregisters a call when its future completes or is dropped.
+/// Unregisters a call when its future is dropped, and cancels it on the peer if it has no reply.
 struct PendingCall {
     connection: Arc<Connection>,
     call_id: u64,
@@ -65,7 +65,10 @@ struct PendingCall {
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
-        self.connection.calls.lock().pending.remove(&self.call_id);
+        if self.connection.calls.lock().pending.remove(&self.call_id).is_some() {
+            let frame = Frame { call_id: self.call_id | CANCELLATION_BIT, payload: Bytes::new() };
+            let _ = self.connection.queue.send((frame, None));
+        }
     }
 }
 

@@ -317,6 +317,20 @@ async fn revoked_token_completes_no_long_poll_late_body_or_stream() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn revocation_ends_a_running_read() {
+    let (_backend, first, second) = open_two_services().await;
+    let authorization = format!("Bearer {}", create_token(&first, "agent").await);
+    let poll = Request::get("/v1/changes?after_version=1&wait_s=20");
+    let poll =
+        send_from_loopback(&second, poll.header("authorization", authorization), Body::empty());
+    let (status, ()) = tokio::join!(tokio::time::timeout(REVOCATION_DELAY * 6 / 5, poll), async {
+        sleep(REVOCATION_DELAY / 5).await;
+        revoke_token(&first, "agent").await;
+    });
+    assert_eq!(status, Ok(401));
+}
+
+#[tokio::test(start_paused = true)]
 async fn first_token_ends_the_rights_of_a_request_whose_body_is_late() {
     let (_backend, first, second) = open_two_services().await;
     let commit =

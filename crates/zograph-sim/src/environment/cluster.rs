@@ -209,10 +209,14 @@ impl Cluster {
     }
 
     fn create_thread_pools(&self, process: ProcessId, hardware: Hardware) -> ThreadPools {
-        let [commits, reads, evaluations] =
-            [ThreadPool::Commits, ThreadPool::Requests, ThreadPool::Evaluations]
-                .map(|pool| self.simulator.create_runtime(process, Some(pool)));
-        ThreadPools { commits, reads, evaluations, thread_count: hardware.thread_count }
+        let [control, commits, reads, evaluations] = [
+            ThreadPool::Control,
+            ThreadPool::Commits,
+            ThreadPool::Requests,
+            ThreadPool::Evaluations,
+        ]
+        .map(|pool| self.simulator.create_runtime(process, Some(pool)));
+        ThreadPools { control, commits, reads, evaluations, thread_count: hardware.thread_count }
     }
 
     fn start_process(&self, index: Option<usize>) -> Server {

@@ -25,7 +25,8 @@ const READ_TIMEOUT_S: u32 = 6;
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 
-type Call = (Bytes, oneshot::Sender<Bytes>);
+/// A request, the channel of its response, and that of its cancellation.
+type Call = (Bytes, oneshot::Sender<Bytes>, oneshot::Receiver<()>);
 type Connection = Shared<oneshot::Receiver<Result<mpsc::UnboundedSender<Call>, TransportError>>>;
 
 /// One server's connections: one for each peer and lane, opened on demand.
@@ -97,6 +98,7 @@ impl Origin {
     ) -> Result<mpsc::UnboundedSender<Call>, TransportError> {
         let pool = match lane {
             Lane::ReadServices | Lane::BackgroundServices => ThreadPool::Requests,
+            Lane::Heartbeats => ThreadPool::Control,
             _ => ThreadPool::Commits,
         };
         let connect = async {
@@ -136,12 +138,24 @@ impl Origin {
         receiver: usize,
         calls: mpsc::UnboundedSender<Call>,
         request: Bytes,
+        caller: oneshot::Receiver<()>,
     ) -> Option<Bytes> {
         let exchange = async {
             self.transmit_request(receiver).await;
             let (sender, response) = oneshot::channel();
-            calls.unbounded_send((request, sender)).ok()?;
-            let response = response.await.ok();
+            let (cancel, cancellation) = oneshot::channel();
+            calls.unbounded_send((request, sender, cancellation)).ok()?;
+            let response = tokio::select! {
+                biased;
+                response = response => response.ok(),
+                _ = caller => {
+                    // A process that has crashed sends nothing.
+                    self.network.find_listener(self.index)?;
+                    self.transmit_request(receiver).await;
+                    let _ = cancel.send(());
+                    return None;
+                }
+            };
             self.transmit_response(receiver).await;
             response
         };
@@ -156,13 +170,17 @@ impl Origin {
     }
 }
 
-/// As in a real server, the calls of a connection share one task and are never cancelled.
+/// As in a real server, the calls of a connection share one task, and a message cancels one.
 async fn answer_calls(simulator: Simulator, node: Node, calls: mpsc::UnboundedReceiver<Call>) {
-    let answer_call = |(request, sender): Call| {
+    let answer_call = |(request, sender, cancellation): Call| {
         let (simulator, node) = (simulator.clone(), node.clone());
         async move {
             simulator.charge_work(Work::PeerMessage, request.len());
-            let response = node.handle_peer_request(request).await;
+            let response = tokio::select! {
+                biased;
+                response = node.handle_peer_request(request) => response,
+                Ok(()) = cancellation => Bytes::new(),
+            };
             simulator.charge_work(Work::PeerMessage, response.len());
             drop(sender.send(response));
         }
@@ -187,8 +205,9 @@ impl Transport for ConnectionPool {
         let receiver = address.parse().map_err(|_| TransportError::Refused)?;
         let calls = self.get_connection(receiver, lane).await.or(Err(TransportError::Failed))??;
         simulator.charge_work(Work::PeerMessage, request.len());
-        let call =
-            simulator.spawn(ProcessId::ENVIRONMENT, origin.send_call(receiver, calls, request));
+        let (_guard, caller) = oneshot::channel();
+        let call = simulator
+            .spawn(ProcessId::ENVIRONMENT, origin.send_call(receiver, calls, request, caller));
         let response = call.await.ok().flatten().ok_or(TransportError::Failed)?;
         simulator.charge_work(Work::PeerMessage, response.len());
         Ok(response)

@@ -20,6 +20,7 @@ const TIME_SLICE: Duration = Duration::from_micros(200);
 pub(super) enum ThreadPool {
     #[default]
     Requests,
+    Control,
     Commits,
     Evaluations,
     Blocking,
@@ -99,12 +100,12 @@ impl Machine {
 
 impl CpuScheduler {
     pub(super) fn add_process(&mut self, process: ProcessId, hardware: &Hardware, index: usize) {
-        use ThreadPool::{Blocking, Commits, Evaluations, Requests};
+        use ThreadPool::{Blocking, Commits, Control, Evaluations, Requests};
         let machine_index = hardware.get_machine(index);
         self.machines.resize_with(self.machines.len().max(machine_index + 1), Machine::default);
         let machine = &mut self.machines[machine_index];
         (machine.core_count, machine.cost_percent) = (hardware.core_count, hardware.cost_percent);
-        for pool in [Requests, Commits, Evaluations, Blocking] {
+        for pool in [Requests, Control, Commits, Evaluations, Blocking] {
             let pool_index = self.pools.len();
             let create_thread = |_| Thread { pool_index, ..Thread::default() };
             let idle_threads = (0..hardware.thread_count).map(create_thread).collect();

@@ -112,7 +112,6 @@ fn failover_is_fast_on_shared_cores() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
 fn branch_recovers_from_a_failover_under_early_resends() {
     check_scenario(RetryStorm);
 }
@@ -133,7 +132,6 @@ fn low_commit_rate_is_served_from_small_cold_caches() {
 }
 
 #[test]
-#[should_panic(expected = "of LargeCommit in")]
 fn concurrent_large_commits_do_not_block_a_slow_link() {
     check_scenario(SlowLink);
 }
@@ -166,7 +164,6 @@ fn consecutive_forks_finish_soon_and_do_not_delay_commits() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
 fn commit_rate_survives_a_failover_at_twice_the_ceiling() {
     check_scenario(TwofoldOverload);
 }

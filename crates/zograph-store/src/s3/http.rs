@@ -30,9 +30,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A put on a connection that the server is closing has an unknown outcome, so the client closes
 /// idle connections early.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A connection runs on the runtime that opened it. A server has one for requests, one for
-/// commits and one for heavy evaluations, and a swap must not wait for the threads of the others.
-const POOL_COUNT: usize = 3;
+/// A connection runs on the runtime that opened it. A server has one each for requests,
+/// publishers, commits and heavy evaluations, and a swap must not wait for the threads of the others.
+const POOL_COUNT: usize = 4;
 const MAX_MESSAGE_CHARACTERS: usize = 300;
 /// A request with a larger body reports the progress of its upload, after each part of this size.
 const UPLOAD_PART_BYTES: usize = 256 << 10;
@@ -80,7 +80,10 @@ pub(super) struct SingleRequestClient {
 impl SingleRequestClient {
     pub(super) fn new(clock: Arc<StoreClock>, settings: &ConnectionSettings) -> Result<Self> {
         let create_pool = || Ok((OnceLock::new(), Self::build_client(settings)?));
-        Ok(Self { clock, pools: Arc::new([create_pool()?, create_pool()?, create_pool()?]) })
+        Ok(Self {
+            clock,
+            pools: Arc::new([create_pool()?, create_pool()?, create_pool()?, create_pool()?]),
+        })
     }
 
     /// The pool of the calling task's runtime. Any further runtime shares the first pool.

@@ -95,8 +95,11 @@ impl<Item> FairQueue<Item> {
     /// Whether `priority` may take further units. The last item may end beyond the capacity, so that
     /// one of any size gets its turn.
     pub fn has_room(&self, priority: Priority) -> bool {
-        self.get_held_units() < self.capacity
-            || self.classes[priority as usize].held_units < self.capacity.div_ceil(SHARE_DIVISOR)
+        self.get_held_units() < self.capacity || self.is_below_share(priority)
+    }
+
+    fn is_below_share(&self, priority: Priority) -> bool {
+        self.classes[priority as usize].held_units < self.capacity.div_ceil(SHARE_DIVISOR)
     }
 
     /// Adds an `item` that needs `units`. No other item of `client` may have its `position`.
@@ -116,7 +119,10 @@ impl<Item> FairQueue<Item> {
     pub fn pop_item(&mut self) -> Option<Item> {
         let may_start =
             |&priority: &Priority| self.count_class_items(priority) > 0 && self.has_room(priority);
-        let priority = Priority::ALL.into_iter().find(may_start)?;
+        let priority = Priority::ALL
+            .into_iter()
+            .filter(may_start)
+            .min_by_key(|&it| !self.is_below_share(it))?;
         let class = &mut self.classes[priority as usize];
         let client = *class.order.values().next()?;
         class.update_client(client, |client| {
@@ -134,6 +140,25 @@ impl<Item> FairQueue<Item> {
     ) -> Option<Item> {
         let remove = |client: &mut Client<Item>| client.items.remove(&position);
         self.classes[priority as usize].update_client(client, remove).map(|(_, item)| item)
+    }
+
+    /// Removes the first items of each client of `priority`, for as long as `is_selected` accepts them.
+    pub fn remove_first_items(
+        &mut self,
+        priority: Priority,
+        mut is_selected: impl FnMut(&Item) -> bool,
+    ) -> Vec<Item> {
+        let (class, mut items) = (&mut self.classes[priority as usize], Vec::new());
+        for client in Vec::from_iter(class.order.values().copied()) {
+            class.update_client(client, |client| {
+                while let Some(entry) =
+                    client.items.first_entry().filter(|it| is_selected(&it.get().1))
+                {
+                    items.push(entry.remove().1);
+                }
+            });
+        }
+        items
     }
 
     /// Returns the item of `client` with the least position.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use zograph_store::{Runtime, StoreError, SwapOutcome};
+use zograph_store::{Priority, Runtime, StoreError, SwapOutcome, WorkContext};
 
 use crate::faulty_backend::Step::{Fail, Succeed};
 use crate::faulty_backend::create_store;
@@ -193,4 +193,16 @@ async fn hedges_of_all_operations_share_one_budget_that_successes_refill() {
     let statistics = store.get_statistics();
     assert!(statistics.get.hedge_count + statistics.put.hedge_count <= 13, "{statistics:?}");
     assert!(store.try_acquire_swap_hedge());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_control_get_does_not_queue_behind_reads() {
+    let (store, start) = (create_store(|_| Succeed(20)).await, Instant::now());
+    let control_get = WorkContext::from(Priority::Control).run(async {
+        sleep(Duration::from_millis(1)).await;
+        store.get_once("key").await.map(|_| start.elapsed())
+    });
+    let (_, elapsed) =
+        tokio::join!(join_all((0..5000).map(|_| store.get_once("key"))), control_get);
+    assert_eq!(elapsed.unwrap().as_millis(), 21);
 }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::TryFutureExt;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::run_hedged;
 
@@ -63,8 +62,7 @@ impl SharedCache {
         };
         let fall_back = || {
             self.state.counters.fallbacks.fetch_add(1, Relaxed);
-            // A fallback that succeeds pays for the next, even if no owner answers.
-            Box::pin(read_store().inspect_ok(|_| self.state.budget.record_success()))
+            Box::pin(read_store())
         };
         let attempt = |member: Option<&'a Arc<Peer>>| async move {
             let Some(peer) = member else { return Ok(fall_back().await) };
@@ -79,7 +77,7 @@ impl SharedCache {
             delay_count += 1;
             self.state.cluster.start_probe(owner);
             let is_overdue = delay_count >= RETRY_DELAY_IN_HEDGES;
-            let budget = &self.state.budget;
+            let budget = self.tables.store().get_retry_budget();
             let member = if !owner.is_responsive() || is_overdue && budget.try_acquire_retry() {
                 None
             } else if budget.try_acquire_hedge() {
@@ -108,7 +106,7 @@ impl SharedCache {
         let priority = if is_small { self.priority } else { Priority::Background };
         let context = WorkContext::new(priority, CALL_TIMEOUT);
         let response = self.state.cluster.call::<S>(peer, context, request).await;
-        response.ok().inspect(|_| self.state.budget.record_success())
+        response.ok().inspect(|_| self.tables.store().get_retry_budget().record_success())
     }
 
     pub(super) fn compute_hedge_delay(&self) -> Duration {

@@ -21,7 +21,6 @@ use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 use serde::Serialize;
 use zograph_cluster::{CacheGroup, Cluster, Priority, Service};
-use zograph_store::RetryBudget;
 
 pub(crate) use self::chunk::Chunk;
 use self::excerpt::{LookupKeys, QueuedLookups};
@@ -58,8 +57,6 @@ struct Counters {
 
 pub(crate) struct SharedCacheState {
     cluster: Cluster,
-    /// Limits the hedges of slow calls. It is not that of the store, which peers must not refill.
-    budget: RetryBudget,
     /// The recent misses of blocks and filters.
     extent_misses: FrequencyTable,
     /// The recent misses of the chunks that this process owns.
@@ -96,7 +93,6 @@ impl TableStore {
             let TableOptions { block_bytes, chunk_bytes, .. } = self.0.options;
             Arc::new(SharedCacheState {
                 cluster: cluster.clone(),
-                budget: RetryBudget::default(),
                 extent_misses: FrequencyTable::new(capacity_bytes, block_bytes as u64),
                 chunk_misses: FrequencyTable::new(capacity_bytes, chunk_bytes),
                 fill_window: FillWindow::default(),

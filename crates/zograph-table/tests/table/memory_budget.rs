@@ -118,9 +118,7 @@ fn caches_are_evicted_for_a_large_reservation() {
     );
 }
 
-/// A known issue: see `journal/bug-largest-requests-starve.md`.
 #[test]
-#[should_panic(expected = "the large request was refused")]
 fn large_request_gets_memory_under_sustained_overload() {
     const ATTEMPT_COUNT: usize = 1_000;
     let budget = MemoryBudget::new(CAPACITY_BYTES);

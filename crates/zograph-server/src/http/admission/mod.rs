@@ -106,6 +106,19 @@ pub(crate) struct Permit {
     request_id: u64,
 }
 
+impl ClientId {
+    /// Returns the ID under which the queues of all processes know this client.
+    pub(crate) fn compute_hash(&self) -> zograph_store::ClientId {
+        let hash_name = zograph_store::ClientId::from_name;
+        match self {
+            Self::Token(name) => hash_name(name.as_bytes()),
+            Self::Address(Some(IpAddr::V4(address))) => hash_name(&address.octets()),
+            Self::Address(Some(IpAddr::V6(address))) => hash_name(&address.octets()),
+            Self::Address(None) => hash_name(&[]),
+        }
+    }
+}
+
 impl Direction {
     /// Returns the time without progress after which a transfer may be evicted. The eviction of an
     /// upload is a refusal, but that of a download closes the connection.
@@ -245,6 +258,8 @@ impl Table {
                 break;
             }
             refusal.transpose()?;
+            let record_refusal = |it: &mut Entry| it.reservation.record_refusal(memory_class);
+            self.requests.entry(request_id).and_modify(record_refusal);
             let held_bytes = self.get_client_charge(&client).get_bytes() - old.get_bytes();
             return Err(build_refusal(format_args!(
                 "this request needs {reserved_bytes} bytes, and this client's other requests hold \
@@ -366,7 +381,10 @@ impl Permit {
     /// Makes the request large from its first byte if `declared_bytes` is. It reserves nothing.
     pub(crate) fn declare_body_length(&self, declared_bytes: usize) {
         let mut table = self.admission.0.lock();
-        table.requests.entry(self.request_id).and_modify(|it| it.declared_bytes = declared_bytes);
+        table.requests.entry(self.request_id).and_modify(|entry| {
+            entry.declared_bytes = declared_bytes;
+            entry.reservation.declare_request_size(declared_bytes);
+        });
     }
 
     /// Records that the request waits for its client from now until its reservation changes. If

@@ -40,6 +40,25 @@ fn busy_clients_leave_capacity_for_another() {
 }
 
 #[test]
+fn a_resent_large_body_gets_memory_beside_a_stream_of_smaller_ones() {
+    let admission = create_admission(Usage { request_count: 1000, bytes: 400 * MIB });
+    let send_body = |client_index, body_bytes: usize| {
+        let permit = admission.admit_request(create_client(client_index)).ok()?;
+        permit.declare_body_length(body_bytes);
+        (0..4).try_for_each(|_| permit.reserve_bytes(body_bytes / 4)).ok()?;
+        permit.replace_reservation(body_bytes * 10, false).ok().map(|()| permit)
+    };
+    let mut permits = Vec::from_iter((0..12).map(|index| send_body(index, 2 * MIB)));
+    let is_admitted = (0..100).any(|attempt| {
+        let index = attempt % permits.len();
+        permits[index] = None;
+        permits[index] = send_body(index, 2 * MIB);
+        send_body(99, 25 * MIB).is_some()
+    });
+    assert!(is_admitted && send_body(0, 2 * MIB).is_some());
+}
+
+#[test]
 fn hundreds_of_greedy_clients_leave_capacity_for_another() {
     for (capacity, bytes) in [
         (Usage { request_count: 32_768, bytes: MIB }, 0),

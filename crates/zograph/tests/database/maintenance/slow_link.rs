@@ -30,7 +30,6 @@ async fn consecutive_large_commits_succeed_over_a_slow_link() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a large commit failed: OutcomeUnknown")]
 async fn concurrent_large_commits_succeed_over_a_slow_link() {
     check_large_commits(Duration::from_millis(100)).await;
 }

@@ -1,4 +1,4 @@
-"""Keeps a call graph of Python files current: `indexer.py DIRECTORY GENERATION < CHANGED_PATHS`.
+"""Keeps a call graph of Python files current: `indexer.py DIRECTORY GENERATION [BRANCH] < PATHS`.
 
 GENERATION is a number that grows with every revision of DIRECTORY. Runs may overlap, be repeated,
 be killed and finish in any order. After a failure, run the same command again.
@@ -83,6 +83,6 @@ def index_files(client: zograph.Client, directory: Path, generation: int, paths:
 
 if __name__ == "__main__":
     changed_paths = [path for path in sys.stdin.read().splitlines() if path.endswith(".py")]
-    with zograph.Client() as client:
+    with zograph.Client(branch=sys.argv[3] if len(sys.argv) > 3 else "main") as client:
         commit_count = index_files(client, Path(sys.argv[1]), int(sys.argv[2]), changed_paths)
     print(f"{commit_count} committed, {len(changed_paths) - commit_count} already current")

@@ -180,6 +180,22 @@ def test_load_is_replayed_or_refused(client):
     assert client.get_version() == version
 
 
+def test_merge_of_selected_tables(client):
+    fork = client.branch + "/fork"
+    client.create_branch(fork)
+    client.execute("CREATE NODE TABLE Note(id INT64 PRIMARY KEY)", branch=fork)
+    client.commit([upsert_file("a", 2)], branch=fork)
+    client.commit([upsert_file("a", 3)])
+    assert [it.table for it in client.iterate_conflicts(fork, tables=["File"])] == ["File"]
+    assert list(client.iterate_conflicts(fork, tables=("Note",))) == []
+    assert client.merge_branch(fork, tables=["Note"]).tables == ["Note"]
+    with pytest.raises(zograph.NotFoundError, match="Missing"):
+        client.merge_branch(fork, tables=["Missing"], dry_run=True)
+    for tables in ([], "Note"):
+        with pytest.raises(zograph.InvalidRequestError, match="tables"):
+            client.merge_branch(fork, tables=tables)
+
+
 def test_branches_tags_and_merges(client):
     base = client.commit([upsert_file("a", 1)]).version
     assert client.create_tag("v1").version == base

@@ -212,6 +212,8 @@ pub enum CommitKind {
     Revert,
     /// A return to the state of an earlier version.
     Restore,
+    /// A merge of selected tables from another branch.
+    PartialMerge,
 }
 
 /// One entry of the log.

@@ -1,6 +1,6 @@
 """Branches, tags, diffs, merges and the change feed."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from typing import Any, Unpack
 
 from msgspec import Struct, convert
@@ -114,10 +114,20 @@ class BranchOperations(Operations):
         return [tag async for page in pages for tag in page.tags]
 
     async def merge_branch(
-        self, source: str, *, source_version: int | None = None, **options: Unpack[MergeOptions]
+        self,
+        source: str,
+        *,
+        source_version: int | None = None,
+        tables: Sequence[str] | None = None,
+        **options: Unpack[MergeOptions],
     ) -> MergeResult:
-        """Merges `source` into `branch` as one commit, or raises `ConflictError`."""
-        fields = self._build_fields(options, source=source, source_version=source_version)
+        """Merges `source` into `branch` as one commit, or raises `ConflictError`.
+
+        With `tables`, it merges only those. A later merge still brings the changes of the others.
+        """
+        fields = self._build_fields(
+            options, source=source, source_version=source_version, tables=tables
+        )
         return await self._send_write("POST", "/v1/merge", fields, MergeResult)
 
     async def iterate_conflicts(
@@ -125,6 +135,7 @@ class BranchOperations(Operations):
         source: str,
         *,
         source_version: int | None = None,
+        tables: Sequence[str] | None = None,
         **options: Unpack[ResolutionOptions],
     ) -> AsyncIterator[MergeConflict]:
         """Yields every conflict that would refuse the merge of `source`. It commits nothing."""
@@ -132,6 +143,7 @@ class BranchOperations(Operations):
             options,
             source=source,
             source_version=source_version,
+            tables=tables,
             dry_run=True,
             conflict_limit=10_000,
         )

@@ -71,7 +71,7 @@ define_tools! {
     "diff" GET "/v1/diff" is_write: false
         "Show the rows that differ between two states; with only `branch`, what it changed since it left main.",
     "merge" POST "/v1/merge" is_write: true
-        "Merge `source` into `branch` as one commit, or report the conflicts. `dry_run` commits nothing.",
+        "Merge `source` into `branch` as one commit, or report the conflicts. `tables` merges only those. `dry_run` commits nothing.",
 }
 
 impl Endpoint {

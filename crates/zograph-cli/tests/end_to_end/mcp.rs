@@ -93,6 +93,9 @@ async fn agent_works_on_its_own_branches_and_cannot_change_main() {
     }
     let dry_run = call("merge", json!({"source": "agent/b", "dry_run": true})).await.unwrap();
     assert_eq!(dry_run["tables"], json!(["Counter"]));
+    let select = |table| json!({"source": "agent/b", "tables": [table], "dry_run": true});
+    assert_eq!(call("merge", select("Counter")).await.unwrap()["tables"], json!(["Counter"]));
+    assert!(call("merge", select("Missing")).await.is_err());
     // A SCIP index with a project root and one empty document.
     let inputs = json!([{"name": "index", "content": "CgMaAXISBgoEYS5weQ=="}]);
     let load =

@@ -151,6 +151,13 @@ pub(super) async fn list_missing_ancestors(
 }
 
 impl Database {
+    pub(super) async fn open_merge_base(&self, revision: &Revision) -> Result<State> {
+        self.open_revision(revision).await.map_err(|mut error| {
+            error.message = format!("cannot read the merge base {revision}: {}", error.message);
+            error
+        })
+    }
+
     /// Lists the merge bases: those of `common`, the ancestors of both `state` and `others`, from
     /// which no other of them descends. There are several only after a criss-cross merge.
     #[boxed_future]
@@ -163,10 +170,7 @@ impl Database {
         let mut bases = Vec::new();
         while let Some((incarnation, latest)) = &common.latest {
             let revision = Revision { branch: incarnation.branch.clone(), version: latest.version };
-            let base = self.open_revision(&revision).await.map_err(|mut error| {
-                error.message = format!("cannot read the merge base {revision}: {}", error.message);
-                error
-            })?;
+            let base = self.open_merge_base(&revision).await?;
             if common.has_single_base() {
                 return Ok(vec![base]);
             }

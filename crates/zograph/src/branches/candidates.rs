@@ -3,7 +3,7 @@
 //! Every stored row carries the version that wrote it, and a scan skips the runs and blocks that
 //! hold only older rows. Two states of different branches are connected through their origins.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use zograph_commit::{ErrorCode, Result, Snapshot};
@@ -46,6 +46,8 @@ impl State {
 pub(super) struct ChangePath {
     /// Each end, followed by its origins, up to two states of one segment if there are such.
     chains: [Vec<State>; 2],
+    /// The only tables that have candidates, if not all do.
+    pub(super) tables: Option<BTreeSet<TableId>>,
 }
 
 impl Database {
@@ -77,7 +79,7 @@ impl Database {
                 None => break,
             }
         }
-        Ok(ChangePath { chains })
+        Ok(ChangePath { chains, tables: None })
     }
 }
 
@@ -88,6 +90,9 @@ impl ChangePath {
 
     /// Returns a superset of the keys after `after` at which the ends differ in `table`.
     pub(super) fn scan_candidates(&self, table: TableId, after: Option<&[u8]>) -> KeyScanner {
+        if self.tables.as_ref().is_some_and(|tables| !tables.contains(&table)) {
+            return KeyScanner::default();
+        }
         let range = create_range(after);
         self.scan_by_version(table, &range).unwrap_or_else(|| self.scan_by_layer(table, &range))
     }
@@ -162,8 +167,8 @@ pub(super) async fn measure_batches<'a>(
     let mut estimates = Vec::with_capacity(tables.len());
     // So few rows fit a batch at any size.
     for (state, id) in tables.iter().filter(|_| keys.len() > MAX_UNMEASURED_KEY_COUNT) {
-        let tree = state.get_stored_id(*id).get_tree(Direction::Outgoing);
-        estimates.push(state.snapshot.estimate_row_bytes(tree, keys));
+        let (snapshot, tree) = state.locate_rows(*id);
+        estimates.push(snapshot.estimate_row_bytes(tree, keys));
     }
     let estimates = futures::future::try_join_all(estimates).await?;
     let schemas = tables.iter().filter_map(|(state, id)| state.find_table(*id));
@@ -226,6 +231,7 @@ impl KeyScanner {
     /// Returns the union of `scanners`.
     pub(super) fn unite(scanners: impl IntoIterator<Item = Self>) -> Self {
         let mut scanners: Vec<_> = scanners.into_iter().collect();
+        scanners.retain(|keys| !keys.sources.is_empty() || keys.listed_keys.len() > 0);
         if scanners.len() == 1 {
             return scanners.remove(0);
         }
@@ -249,8 +255,8 @@ impl KeyScanner {
 
     /// Adds the keys after `after` that `table` has in `state`.
     pub(super) fn add_table(&mut self, state: &State, table: TableId, after: Option<&[u8]>) {
-        let tree = state.get_stored_id(table).get_tree(Direction::Outgoing);
-        self.add_scanner(state.snapshot.scan(tree, create_range(after), ScanOptions::default()), 0);
+        let (snapshot, tree) = state.locate_rows(table);
+        self.add_scanner(snapshot.scan(tree, create_range(after), ScanOptions::default()), 0);
     }
 
     pub(super) fn add_scanner(&mut self, scanner: Scanner, prefix_length: usize) {

@@ -185,6 +185,10 @@ impl AncestorUpdate {
         lineage.foreign_commit_count +=
             self.incarnation.count_added_commits(self.expected, self.ancestor);
         transaction.put(LINEAGE_TREE, self.incarnation.encode_key(), encode_row(&self.ancestor));
+        self.write_commit_id(transaction);
+    }
+
+    pub(super) fn write_commit_id(&self, transaction: &mut Transaction) {
         if let Some(id) = self.commit_id {
             write_source_commit(transaction, &self.incarnation.branch, self.ancestor.version, id);
         }

@@ -24,6 +24,7 @@ mod merge;
 mod row_history;
 mod source_commits;
 mod state;
+mod table_ancestry;
 mod tags;
 mod working_set;
 

@@ -1,11 +1,12 @@
 //! One version of one branch, opened for diffs and merges.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
 use zograph_store::Task;
+use zograph_table::TreeId;
 
 use super::lineage::{Ancestor, Incarnation, Lineage};
 use crate::{Database, history::Revision, load::TreeView};
@@ -19,6 +20,8 @@ pub(super) struct State {
     pub(super) schema: Arc<Schema>,
     pub(super) lineage: Lineage,
     translation: Option<Arc<Translation>>,
+    /// In the source of a partial merge: the selected tables, and the state that has all others.
+    selection: Option<Arc<(BTreeSet<TableId>, State)>>,
 }
 
 impl State {
@@ -28,7 +31,7 @@ impl State {
             Lineage::read_snapshot(&snapshot)
         )?;
         let revision = Revision { branch: branch.to_owned(), version: snapshot.version() };
-        Ok(Self { revision, snapshot, schema, lineage, translation: None })
+        Ok(Self { revision, snapshot, schema, lineage, translation: None, selection: None })
     }
 
     /// Returns a state without tables, for a version at which the branch does not exist.
@@ -40,6 +43,7 @@ impl State {
             schema: Arc::default(),
             lineage: Lineage::default(),
             translation: None,
+            selection: None,
         }
     }
 
@@ -54,6 +58,29 @@ impl State {
         let translation = translator.translate_schema(self.get_stored_schema());
         self.schema = Arc::clone(&translation.schema);
         self.translation = Some(Arc::new(translation));
+    }
+
+    /// Replaces all tables but `selected_ids` with those of `target`. No translation may follow.
+    pub(super) fn replace_omitted_tables(&mut self, selected_ids: BTreeSet<TableId>, target: Self) {
+        let selected = self.schema.list_tables().iter().filter(|it| selected_ids.contains(&it.id));
+        let others = target.schema.list_tables().iter().filter(|it| !selected_ids.contains(&it.id));
+        self.schema = Arc::new(Schema::from_tables(selected.chain(others).cloned().collect()));
+        self.selection = Some(Arc::new((selected_ids, target)));
+    }
+
+    pub(super) fn is_table_omitted(&self, id: TableId) -> bool {
+        self.selection.as_ref().is_some_and(|selection| !selection.0.contains(&id))
+    }
+
+    /// Returns the state whose `snapshot` has the rows of the table `id`.
+    pub(super) fn get_table_state(&self, id: TableId) -> &Self {
+        self.selection.as_ref().filter(|_| self.is_table_omitted(id)).map_or(self, |it| &it.1)
+    }
+
+    /// Returns the snapshot and the tree that have the rows of the table `id`.
+    pub(super) fn locate_rows(&self, id: TableId) -> (&Snapshot, TreeId) {
+        let state = self.get_table_state(id);
+        (&state.snapshot, state.get_stored_id(id).get_tree(Direction::Outgoing))
     }
 
     /// Returns the schema with the IDs of `snapshot`.
@@ -77,8 +104,9 @@ impl State {
 
     /// Returns the encoded row `key` of the table `id`. A table that does not exist has no rows.
     pub(super) async fn get_value(&self, id: TableId, key: &[u8]) -> Result<Option<Bytes>> {
-        let tree = self.get_stored_id(id).get_tree(Direction::Outgoing);
-        self.translate_value(id, self.snapshot.get(tree, key).await?.and_then(|cell| cell.value))
+        let (snapshot, tree) = self.locate_rows(id);
+        self.get_table_state(id)
+            .translate_value(id, snapshot.get(tree, key).await?.and_then(|cell| cell.value))
     }
 
     /// Starts to read [`Self::get_value`] of each of the strictly ascending `keys`, on any thread.
@@ -87,7 +115,7 @@ impl State {
         id: TableId,
         keys: &Arc<[Bytes]>,
     ) -> Task<Result<Vec<Option<Bytes>>>> {
-        let (state, keys) = (self.clone(), Arc::clone(keys));
+        let (state, keys) = (self.get_table_state(id).clone(), Arc::clone(keys));
         self.snapshot.tables().store().runtime().spawn(async move {
             let tree = state.get_stored_id(id).get_tree(Direction::Outgoing);
             let keys = Vec::from_iter(keys.iter().map(|key| &key[..]));

@@ -23,6 +23,9 @@ pub(in crate::commands) enum Command {
         /// Merge this version instead of the latest
         #[arg(long, value_name = "VERSION")]
         source_version: Option<u64>,
+        /// Merge only this table; repeat the option for several. A later merge still brings the others
+        #[arg(long = "table", value_name = "TABLE")]
+        tables: Option<Vec<String>>,
         #[command(flatten)]
         arguments: MergeArguments,
     },
@@ -86,8 +89,10 @@ fn parse_table_resolution(text: &str) -> Result<Resolution> {
 #[boxed_future]
 pub(super) async fn run_command(command: Command, client: &Client, output: Output) -> Result<()> {
     let (path, mut request, arguments) = match command {
-        Command::Merge { source, source_version, arguments } => {
-            ("/v1/merge", json!({"source": source, "source_version": source_version}), arguments)
+        Command::Merge { source, source_version, tables, arguments } => {
+            let request =
+                json!({"source": source, "source_version": source_version, "tables": tables});
+            ("/v1/merge", request, arguments)
         }
         Command::Revert { version, arguments } => {
             ("/v1/revert", json!({"version": version}), arguments)

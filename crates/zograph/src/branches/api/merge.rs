@@ -45,6 +45,9 @@ pub struct MergeRequest {
     pub source: String,
     /// The version of `source`; the latest by default.
     pub source_version: Option<u64>,
+    /// Merges only these tables; all by default. A later merge still brings the changes of the others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tables: Option<Vec<String>>,
     /// Resolves conflicts; `fail` by default.
     #[serde(default)]
     pub on_conflict: OnConflict,

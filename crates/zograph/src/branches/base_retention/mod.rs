@@ -7,6 +7,8 @@
 //! Few versions have to be examined: each branch's oldest retained version, and the pinned ones
 //! before it. Any other version, now or later, descends from some of these *roots* and otherwise
 //! only from versions that the bounds retain. `journal/merge-base-retention.md` has the argument.
+//!
+//! Partial merges give a table its own order of versions, to which the same applies.
 
 mod chains;
 mod order;
@@ -68,7 +70,7 @@ impl PinPolicy for Database {
 
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>> {
         let index = RootIndex::new(inventory);
-        let (mut nonces, mut candidates) = (BTreeSet::new(), Vec::new());
+        let mut candidates = Vec::new();
         let mut required_roots = index.list_oldest_retained_roots();
         for (source, versions) in inventory {
             for entry @ (pin, _) in &versions.pins {
@@ -82,20 +84,22 @@ impl PinPolicy for Database {
                 }
             }
         }
-        if candidates.is_empty() {
-            return Ok(nonces);
-        }
-        let ancestries = self.read_root_ancestries(&index).await?;
-        let (order, latest_known) = (ancestries.order, ancestries.latest_known_roots);
-        let find_bases = move || order.find_bases(&required_roots, &latest_known);
-        let bases = self.store().runtime().run_blocking(find_bases).await;
-        for (nonce, expired_root, HoldingCommit { branch, version }) in candidates {
-            // A version that has not expired is a base together with its own successor.
-            let is_base = expired_root.is_none_or(|root| bases.contains(&root));
-            if !is_base || !ancestries.union.contains(branch, version) {
-                nonces.insert(nonce);
+        let mut tables = BTreeSet::from([Vec::new()]);
+        while let Some(table) = tables.pop_first().filter(|_| !candidates.is_empty()) {
+            let ancestries = self.read_root_ancestries(&index, &table).await?;
+            if table.is_empty() {
+                tables = ancestries.partially_merged_tables;
             }
+            let (order, latest_known) = (ancestries.order, ancestries.latest_known_roots);
+            let required_roots = required_roots.clone();
+            let find_bases = move || order.find_bases(&required_roots, &latest_known);
+            let bases = self.store().runtime().run_blocking(find_bases).await;
+            candidates.retain(|(_, expired_root, HoldingCommit { branch, version })| {
+                // A version that has not expired is a base together with its own successor.
+                let is_base = expired_root.is_none_or(|root| bases.contains(&root));
+                !is_base || !ancestries.union.contains(branch, *version)
+            });
         }
-        Ok(nonces)
+        Ok(candidates.into_iter().map(|(nonce, ..)| nonce).collect())
     }
 }

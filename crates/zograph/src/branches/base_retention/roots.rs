@@ -6,6 +6,7 @@ use fixedbitset::FixedBitSet;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::{ErrorCode, MAX_CONCURRENT_BRANCHES, Result, Snapshot};
+use zograph_graph::{Identity, Schema};
 use zograph_maintenance::Inventory;
 use zograph_table::Layer;
 
@@ -13,6 +14,7 @@ use super::chains::{Chain, RootOrder};
 use crate::{
     Database,
     branches::lineage::{Ancestor, AncestorScanner, Incarnation, LINEAGE_TREE, Lineage},
+    branches::table_ancestry::TableAncestorScanner,
     history::Revision,
 };
 
@@ -38,6 +40,8 @@ pub(super) struct RootAncestries {
     pub(super) latest_known_roots: BTreeSet<usize>,
     /// The ancestors of all roots, in the names that have roots.
     pub(super) union: VersionVector,
+    /// The identities of each table in which partial merges have added to this order.
+    pub(super) partially_merged_tables: BTreeSet<Vec<Identity>>,
 }
 
 /// A set of commits, as the latest version of each incarnation.
@@ -90,23 +94,28 @@ impl<'a> RootIndex<'a> {
         self.select_roots(branch, version, version).next()
     }
 
+    /// Returns whether a scan of the lineage of `snapshot` costs less than a lookup of each name.
+    fn is_scan_cheaper(&self, snapshot: &Snapshot) -> bool {
+        let count_rows = |layer: &Layer| match layer {
+            Layer::Run(run) => run.row_count(),
+            Layer::Memory(memtable) => memtable.get_entry_count(),
+        };
+        let row_count: u64 = snapshot.get_layers(LINEAGE_TREE).iter().map(count_rows).sum();
+        row_count <= self.ranges.len() as u64 * SCANNED_ROWS_PER_LOOKUP
+    }
+
     /// Streams at least those elements of the version vector of `snapshot` whose names are in this index.
     /// The vector has every name that was ever merged, so a few names are looked up instead.
     fn scan_ancestors<'b>(
         &'b self,
         snapshot: &'b Snapshot,
     ) -> BoxStream<'b, Result<(Incarnation, Ancestor, u64)>> {
-        let count_rows = |layer: &Layer| match layer {
-            Layer::Run(run) => run.row_count(),
-            Layer::Memory(memtable) => memtable.get_entry_count(),
-        };
-        let row_count: u64 = snapshot.get_layers(LINEAGE_TREE).iter().map(count_rows).sum();
         let scan_elements = |scanner| {
             stream::try_unfold(scanner, |mut scanner: AncestorScanner| async move {
                 Ok(scanner.next().await?.map(|element| (element, scanner)))
             })
         };
-        if row_count <= self.ranges.len() as u64 * SCANNED_ROWS_PER_LOOKUP {
+        if self.is_scan_cheaper(snapshot) {
             return scan_elements(AncestorScanner::new(snapshot)).boxed();
         }
         let scanners = Vec::from_iter(
@@ -132,13 +141,15 @@ impl<'a> RootIndex<'a> {
 }
 
 impl Database {
+    /// Reads the order that the roots have in the table with the identities `table`, or with none, as a whole.
     pub(super) async fn read_root_ancestries(
         &self,
         index: &RootIndex<'_>,
+        table: &[Identity],
     ) -> Result<RootAncestries> {
         let names = Vec::from_iter(index.ranges.keys().copied());
         let mut branches = stream::iter(0..names.len())
-            .map(|position| self.read_branch_ancestries(index, names[position]))
+            .map(|position| self.read_branch_ancestries(index, table, names[position]))
             .buffered(MAX_CONCURRENT_BRANCHES);
         let (mut ancestries, mut created_versions) = (RootAncestries::default(), BTreeMap::new());
         let mut latest_known = BTreeSet::new();
@@ -147,6 +158,7 @@ impl Database {
             for (incarnation, version) in branch.union.0 {
                 ancestries.union.insert(incarnation, version);
             }
+            ancestries.partially_merged_tables.extend(branch.partially_merged_tables);
             latest_known.extend(branch.latest_known);
             created_versions.extend(branch.retained.map(|it| (it.branch, it.created_version)));
         }
@@ -162,6 +174,7 @@ impl Database {
     async fn read_branch_ancestries(
         &self,
         index: &RootIndex<'_>,
+        table: &[Identity],
         branch: &str,
     ) -> Result<BranchAncestries> {
         let (mut result, mut later) = (BranchAncestries::default(), None::<AncestorRoots>);
@@ -170,7 +183,7 @@ impl Database {
             let version = index.versions[end - 1];
             if later.as_ref().is_none_or(|later| version < later.min_version) {
                 let revision = Revision { branch: branch.to_owned(), version };
-                later = self.read_ancestor_roots(index, &revision, &mut result).await?;
+                later = self.read_ancestor_roots(index, table, &revision, &mut result).await?;
             }
             let mut ancestors = FixedBitSet::with_capacity(index.versions.len());
             // The roots from this version on have the same ancestors, apart from each other.
@@ -193,6 +206,7 @@ impl Database {
     async fn read_ancestor_roots(
         &self,
         index: &RootIndex<'_>,
+        table: &[Identity],
         revision: &Revision,
         result: &mut BranchAncestries,
     ) -> Result<Option<AncestorRoots>> {
@@ -227,8 +241,55 @@ impl Database {
                 result.union.insert(incarnation, ancestor.version);
             }
         }
+        add_table_ancestors(index, table, &snapshot, &mut roots, result).await?;
         Ok(Some(roots))
     }
+}
+
+/// Adds the ancestors that partial merges have given to `table` in `snapshot`.
+async fn add_table_ancestors(
+    index: &RootIndex<'_>,
+    table: &[Identity],
+    snapshot: &Snapshot,
+    roots: &mut AncestorRoots,
+    result: &mut BranchAncestries,
+) -> Result<()> {
+    if TableAncestorScanner::new(snapshot, None).next().await?.is_none() {
+        return Ok(());
+    }
+    let create_scanner = |branch| TableAncestorScanner::new(snapshot, branch);
+    let mut scanners = match index.is_scan_cheaper(snapshot) {
+        true => vec![create_scanner(None)],
+        false => index.ranges.keys().map(|name| create_scanner(Some(*name))).collect(),
+    };
+    let mut identities = BTreeSet::new();
+    while let Some(scanner) = scanners.last_mut() {
+        let Some((incarnation, ancestors, since_version)) = scanner.next().await? else {
+            scanners.pop();
+            continue;
+        };
+        let Incarnation { branch, created_version } = &incarnation;
+        if !index.ranges.contains_key(branch.as_str()) {
+            continue;
+        }
+        if let Some(ancestor) = ancestors.find_ancestor(table) {
+            let range = index.select_roots(branch, *created_version, ancestor.version);
+            roots.ranges.push((range, since_version));
+            // The row does not tell which ancestors the table had before.
+            roots.min_version = roots.min_version.max(since_version);
+            result.union.insert(incarnation, ancestor.version);
+        }
+        identities.extend(ancestors.0.into_keys());
+    }
+    if !identities.is_empty() {
+        let schema = Schema::read_snapshot(snapshot).await?;
+        for identity in identities {
+            let table = schema.list_tables().iter().find(|it| it.identities.contains(&identity));
+            let identities = table.map_or(vec![identity], |table| table.identities.clone());
+            result.partially_merged_tables.insert(identities);
+        }
+    }
+    Ok(())
 }
 
 /// One branch name's part of [`RootAncestries`].
@@ -240,5 +301,6 @@ struct BranchAncestries {
     retained: Option<Incarnation>,
     /// The roots that are the latest ancestor of that version in their incarnation.
     latest_known: Vec<usize>,
+    partially_merged_tables: BTreeSet<Vec<Identity>>,
     union: VersionVector,
 }

@@ -31,6 +31,7 @@ use crate::{
         lineage::{
             Ancestor, AncestorUpdate, DIVERGENCE_TREE, Incarnation, Lineage, encode_divergence_key,
         },
+        table_ancestry::TableAncestryUpdate,
     },
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
@@ -61,7 +62,9 @@ pub(in crate::branches) struct MergePlan {
     pub(super) created_version: u64,
     pub(super) target_schema: Arc<Schema>,
     pub(super) schema: Arc<Schema>,
+    /// A partial merge stores only their commit IDs.
     pub(super) ancestor_updates: Vec<AncestorUpdate>,
+    pub(super) table_ancestry: TableAncestryUpdate,
     /// The source, if the target is a fork that has all its commits already.
     pub(super) known_source: Option<(Incarnation, Ancestor)>,
     /// The source's files, if they replace the target's.
@@ -142,8 +145,12 @@ impl MergePlan {
         }
         self.check_drops(changes, transaction).await?;
         for update in &self.ancestor_updates {
-            update.write(transaction, &mut lineage);
+            match self.kind {
+                CommitKind::PartialMerge => update.write_commit_id(transaction),
+                _ => update.write(transaction, &mut lineage),
+            }
         }
+        self.table_ancestry.write(transaction).await?;
         if let Some((incarnation, ancestor)) = &self.known_source {
             incarnation.write_empty_merge(transaction, *ancestor);
         }
@@ -184,8 +191,19 @@ impl MergePlan {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
+        if self.table_ancestry.is_stale(transaction).await? {
+            return Err(create_stale_plan_error("another merge changed the merge base of a table"));
+        }
         self.check_modified_rows(transaction).await?;
         Ok(lineage)
+    }
+
+    /// Returns whether the source becomes an ancestor of some table, and so a possible merge base.
+    pub(super) fn adds_source(&self) -> bool {
+        match self.kind {
+            CommitKind::PartialMerge => self.table_ancestry.adds_source(),
+            _ => !self.ancestor_updates.is_empty(),
+        }
     }
 
     fn record_divergence(&self, transaction: &mut Transaction) {

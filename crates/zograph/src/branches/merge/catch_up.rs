@@ -15,6 +15,7 @@ use super::{
     decisions::RowId,
     units::UnitChanges,
 };
+use crate::CommitKind;
 use crate::branches::{Payload, candidates::split_keys, lineage::LINEAGE_TREE, state::State};
 use crate::payload::PayloadKind;
 use crate::rebase::{
@@ -129,7 +130,11 @@ impl MergePlan {
         units: &BTreeSet<RowId>,
     ) -> Result<()> {
         let Some((first_id, _)) = units.first() else { return Ok(()) };
-        if side.has_reference_guards || self.policy.has_owned_row_rules() {
+        // The source of a partial merge has the omitted tables of the target's earlier version.
+        if self.kind == CommitKind::PartialMerge
+            || side.has_reference_guards
+            || self.policy.has_owned_row_rules()
+        {
             return Err(create_changed_table_error(self.schema.get_table_by_id(*first_id)?));
         }
         let [checked, latest] = snapshots.map(|snapshot| side.kept.with_snapshot(snapshot.clone()));

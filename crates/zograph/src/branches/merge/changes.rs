@@ -1,6 +1,9 @@
 //! The row changes of one side of a merge, which are applied onto the other side.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -278,6 +281,7 @@ impl MergeStates {
     }
 }
 
+/// Returns a path from each merge base to `side`, for the tables whose base it is.
 pub(super) async fn find_change_paths(
     database: &Database,
     base: &Base,
@@ -285,7 +289,18 @@ pub(super) async fn find_change_paths(
 ) -> Result<Vec<ChangePath>> {
     let mut paths = Vec::new();
     for state in base.list_states() {
-        paths.push(database.find_change_path(state, side).await?);
+        let is_base_of = |id: &TableId| {
+            let states = base.get_table_base(*id).list_states();
+            !side.is_table_omitted(*id) && states.iter().any(|it| it.revision == state.revision)
+        };
+        let ids = base.get_schema().list_tables().iter().map(|table| table.id);
+        let tables =
+            matches!(base, Base::ByTable(_)).then(|| BTreeSet::from_iter(ids.filter(is_base_of)));
+        if tables.as_ref().is_none_or(|tables| !tables.is_empty()) {
+            let mut path = database.find_change_path(state, side).await?;
+            path.tables = tables;
+            paths.push(path);
+        }
     }
     Ok(paths)
 }
@@ -411,7 +426,7 @@ impl<'a> SideChanges<'a> {
     /// Starts to read the rows of `keys`, which ascend strictly, in all three states.
     pub(super) fn start_rows(&self, plan: &TablePlan, keys: Vec<Bytes>) -> PendingRows {
         let (id, keys) = (plan.get_table().id, Arc::from(keys));
-        let base = match self.base {
+        let base = match self.base.get_table_base(id) {
             Base::State(state) if plan.merger.tables.base.is_some() => {
                 Some(state.start_read(id, &keys))
             }

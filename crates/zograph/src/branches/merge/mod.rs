@@ -20,10 +20,12 @@ mod rows;
 mod run_buffer;
 mod run_check;
 mod schema;
+mod selection;
 mod survey;
 mod units;
 mod visibility;
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -58,6 +60,8 @@ enum MergeSource {
     Branch {
         name: String,
         version: Option<u64>,
+        /// `None` unless the merge is partial.
+        tables: Option<BTreeSet<String>>,
     },
     /// The inverse of the target's commit with this version.
     Revert(u64),
@@ -94,6 +98,7 @@ impl Database {
             branch,
             source,
             source_version,
+            tables,
             on_conflict,
             resolutions,
             dry_run,
@@ -107,13 +112,17 @@ impl Database {
             let message = format!("branch {branch:?} cannot be merged into itself");
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let options = self.prepare_write(
+        let tables = tables.map(selection::parse_table_names).transpose()?;
+        let mut options = self.prepare_write(
             &branch,
             write_id,
             (message, metadata),
             &("merge", &source, source_version, on_conflict),
         );
-        let source = MergeSource::Branch { name: source, version: source_version };
+        if let Some(tables) = &tables {
+            options.digest = compute_digest(encode_row(&(options.digest, "tables", tables)));
+        }
+        let source = MergeSource::Branch { name: source, version: source_version, tables };
         let merge = Merge::new(self, source, (on_conflict, resolutions), dry_run, options);
         merge.start(conflict_limit, conflict_cursor).await
     }

@@ -25,6 +25,7 @@ use crate::{
         ancestry::{AncestryComparison, CommonAncestors},
         candidates::measure_batches,
         state::State,
+        table_ancestry::{TableAncestry, TableAncestryUpdate},
     },
     cursor::CursorCommits,
     history::Revision,
@@ -111,7 +112,7 @@ impl Merge {
         plan: &MergePlan,
         kept_side: KeptSide,
     ) -> Result<Option<(SourcePin, Snapshot)>> {
-        if kept_side == KeptSide::Target && plan.ancestor_updates.is_empty() {
+        if kept_side == KeptSide::Target && !plan.adds_source() {
             return Ok(None);
         }
         let Revision { branch, version } = &plan.source;
@@ -202,8 +203,13 @@ impl Merge {
             Err(error) => error.code == ErrorCode::VersionExpired,
         };
         if is_unavailable {
-            let (_, comparison) = self.open_sides(&source.revision.branch, version).await?;
-            if comparison.common != common {
+            let ([new_target, new_source], comparison) =
+                self.open_sides(&source.revision.branch, version).await?;
+            let (ancestry, new_ancestry) = futures::try_join!(
+                TableAncestry::read(source, others, false),
+                TableAncestry::read(&new_source, slice::from_ref(&new_target), false)
+            )?;
+            if comparison.common != common || !ancestry.has_equal_table_ancestors(&new_ancestry) {
                 return Err(create_stale_plan_error("another merge changed the merge base"));
             }
         }
@@ -218,8 +224,9 @@ impl Merge {
     async fn open_states(&self) -> Result<(MergeStates, MergePlan)> {
         let (database, branch) = (&self.database, &self.options.branch);
         let translator = &mut IdTranslator::default();
+        let mut table_ancestry = TableAncestryUpdate::default();
         let (states, kind, source, ancestor_updates) = match &self.source {
-            MergeSource::Branch { name, version } => {
+            MergeSource::Branch { name, version, tables } => {
                 let version = &self.page.position.map(|it| it.source_version).or(*version);
                 let ([mut target, mut source], comparison) =
                     self.open_sides(name, *version).await?;
@@ -233,7 +240,14 @@ impl Merge {
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };
                 states.unify_added_objects(translator);
-                (states, CommitKind::Merge, revision, updates)
+                let selection = tables.as_ref().map(|it| states.select_tables(it)).transpose()?;
+                let targets = slice::from_ref(&states.target);
+                let ancestry =
+                    TableAncestry::read(&states.source, targets, tables.is_some()).await?;
+                table_ancestry = ancestry.into_update(&states.target, selection.as_deref());
+                let kind =
+                    if tables.is_some() { CommitKind::PartialMerge } else { CommitKind::Merge };
+                (states, kind, revision, updates)
             }
             MergeSource::Revert(version) => {
                 let (mut target, mut base) = futures::try_join!(
@@ -272,6 +286,7 @@ impl Merge {
             target_schema: Arc::clone(&states.target.schema),
             schema: Arc::clone(&states.target.schema),
             ancestor_updates,
+            table_ancestry,
             adoption: None,
             tables: Vec::new(),
             runs: None,

@@ -216,6 +216,8 @@ impl ReferenceResolver {
         for NamedRow { id: (table, key), .. } in owners().chain([&row.row, &node.row]) {
             self.guards.insert(*table, key);
         }
+        let omitted =
+            [&row.row, &node.row].into_iter().find(|it| side.applied.is_table_omitted(it.id.0));
         // A restored row needs its owner, and an owner's deletion that has won covers its rows.
         let Decisions { units, rows } = &side.decisions;
         let has_rule = row.row.find_row_rule(&side.policy).is_some();
@@ -224,11 +226,16 @@ impl ReferenceResolver {
             .or_else(|| {
                 reference.find_declared_deletion(row, node).filter(|_| node_state.exists.base)
             })
-            .filter(|_| reference.is_ownership());
+            .filter(|it| reference.is_ownership() && (omitted.is_none() || *it == Winner::Target));
         let verdict = match earlier_winner {
             Some(winner) => Some(Verdict { winner, scope: RuleScope::Row, is_direct: true }),
             None => select_verdict(&side.policy, row, node),
         };
+        // The source may have the missing change in the omitted table, so `on_conflict` must not discard
+        // the selected one. Only the target's side leaves the omitted table as it is.
+        let verdict = verdict.filter(|it| {
+            omitted.is_none() || (it.winner == Winner::Target && it.scope != RuleScope::Default)
+        });
         let mut reason = match verdict
             .as_ref()
             .map(|it| plan_replacement(side, reference, [row, node], it))
@@ -244,6 +251,11 @@ impl ReferenceResolver {
             Some(Err(None)) | None => String::new(),
         };
         let owner_names = BTreeSet::from_iter(owners().map(NamedRow::to_string));
+        if let Some(NamedRow { table, .. }) = omitted {
+            reason += &format!(
+                "; add {table:?} to `tables`, or send a resolution that takes the target's side"
+            );
+        }
         if reason.is_empty() && !owner_names.is_empty() {
             let names = Vec::from_iter(owner_names).join(" or ");
             reason = format!("; its resolution can replace all rows that {names} owns");

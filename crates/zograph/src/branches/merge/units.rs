@@ -299,9 +299,10 @@ impl State {
         id: TableId,
         owners: &[Bytes],
     ) -> Result<Vec<Bytes>> {
-        let Some(table) = self.find_stored_table(id) else { return Ok(Vec::new()) };
+        let state = self.get_table_state(id);
+        let Some(table) = state.find_stored_table(id) else { return Ok(Vec::new()) };
         table
-            .list_owned_keys(&Transaction::read_only(self.snapshot.clone()), owners, usize::MAX)
+            .list_owned_keys(&Transaction::read_only(state.snapshot.clone()), owners, usize::MAX)
             .await
     }
 }

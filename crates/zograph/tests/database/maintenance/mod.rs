@@ -18,6 +18,8 @@ mod merge_bases;
 mod merged_names;
 mod name_catalog;
 mod narrowed_pins;
+mod partial_merge_model;
+mod partial_merges;
 mod paused_merges;
 mod restored_stores;
 mod result_expiry;

@@ -5,8 +5,10 @@
 //! conflict is *ambiguous*: it counts as changed on both sides. So are their differences in a unit or
 //! a reference on which they conflict, and nothing else.
 
+mod by_table;
 mod disputes;
 mod inference;
+mod opening;
 mod replaced;
 mod resolved;
 mod schema;
@@ -19,10 +21,12 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::OnceCell;
-use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{IdTranslator, Schema, TableId};
+use zograph_commit::Result;
+use zograph_graph::{Schema, TableId};
 
+pub(super) use self::by_table::list_table_identities;
 use self::{
+    by_table::TableBases,
     disputes::Disputes,
     inference::OwnCommits,
     replaced::{has_item, remove_replaced_items},
@@ -33,14 +37,7 @@ use super::{
     drops::{DroppedItem, find_modified_items},
     rows::{BaseValue, RowMerger, RowState},
 };
-use crate::{
-    Database,
-    branches::{
-        ancestry::{AncestryComparison, CommonAncestors},
-        state::State,
-    },
-    history::Revision,
-};
+use crate::{Database, branches::state::State};
 
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
 pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
@@ -49,6 +46,7 @@ pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
 pub(in crate::branches) enum Base {
     State(State),
     Merged(Arc<MergedBase>),
+    ByTable(Arc<TableBases>),
 }
 
 /// The merge of `left` and `right`.
@@ -64,8 +62,8 @@ pub(in crate::branches) struct MergedBase {
     ambiguous_drops: BTreeSet<DroppedItem>,
     /// The tables and columns whose ID stands for an older object in `left` or `right`.
     replaced_items: BTreeSet<DroppedItem>,
-    /// Those of `right` and of `left`.
-    own_commits: [OwnCommits; 2],
+    /// Those of `right` and of `left`, or none if partial merges have changed the base of a table.
+    own_commits: Vec<OwnCommits>,
     /// Every base of the merge bases was available.
     is_complete: bool,
     database: Database,
@@ -80,93 +78,8 @@ struct BaseInputs {
     right: Option<Bytes>,
 }
 
-/// The bases that one merge has opened, by depth and commits. Many of its bases share their own.
-type OpenedBases = BTreeMap<(usize, Vec<Revision>), Result<Option<Base>>>;
 /// One row in each [`MergedBase`] that has computed it, by the address of that base.
 type KnownValues = BTreeMap<usize, BaseValue>;
-
-impl Database {
-    /// Opens the base whose ancestors are `common`, those of both `state` and `others`, in the IDs of
-    /// `translator`. Returns `None` if there are none.
-    pub(in crate::branches) async fn open_base(
-        &self,
-        state: &State,
-        others: &[State],
-        common: CommonAncestors,
-        translator: &mut IdTranslator,
-    ) -> Result<Option<Base>> {
-        let states = self.find_merge_bases(state, others, common).await?;
-        self.merge_bases(states, 0, translator, &mut OpenedBases::new()).await
-    }
-
-    /// Opens the base of the merge base `state` and the merge bases `others`.
-    async fn open_nested_base(
-        &self,
-        state: &State,
-        others: &[State],
-        depth: usize,
-        translator: &mut IdTranslator,
-        opened_bases: &mut OpenedBases,
-    ) -> Result<Option<Base>> {
-        if depth > MAX_BASE_DEPTH {
-            let message = format!("a merge reads at most {MAX_BASE_DEPTH} levels of their bases");
-            return Err(Error::new(ErrorCode::VersionExpired, message));
-        }
-        let common = AncestryComparison::read(state, others).await?.common;
-        let states = self.find_merge_bases(state, others, common).await?;
-        let key = (depth, states.iter().map(|state| state.revision.clone()).collect());
-        if let Some(base) = opened_bases.get(&key) {
-            return base.clone();
-        }
-        let base = self.merge_bases(states, depth, translator, opened_bases).await;
-        opened_bases.insert(key, base.clone());
-        base
-    }
-
-    fn merge_bases<'a>(
-        &'a self,
-        mut states: Vec<State>,
-        depth: usize,
-        translator: &'a mut IdTranslator,
-        opened_bases: &'a mut OpenedBases,
-    ) -> BoxFuture<'a, Result<Option<Base>>> {
-        let open = async move {
-            states.iter_mut().for_each(|state| state.translate_ids(translator));
-            let Some(first) = states.first() else { return Ok(None) };
-            let mut left = Base::State(first.clone());
-            for index in 1..states.len() {
-                let (merged, right) = (&states[..index], &states[index]);
-                let base =
-                    self.open_nested_base(right, merged, depth + 1, translator, opened_bases);
-                let base = match base.await {
-                    Err(mut error) if error.code == ErrorCode::VersionExpired => {
-                        // Only their base tells whether one added a definition or the other
-                        // dropped it.
-                        if *left.get_schema() != *right.schema {
-                            let revision = &right.revision;
-                            error.message = format!(
-                                "the schema of the merge base {revision} differs from that of \
-                                 another, and their own base is unavailable: {}",
-                                error.message
-                            );
-                            return Err(error);
-                        }
-                        None
-                    }
-                    result => result?,
-                };
-                let added = std::slice::from_ref(right);
-                let own_commits = futures::try_join!(
-                    OwnCommits::read(added, merged),
-                    OwnCommits::read(merged, added)
-                )?;
-                left = Base::merge(self, base, left, right.clone(), own_commits.into()).await?;
-            }
-            Ok(Some(left))
-        };
-        open.boxed()
-    }
-}
 
 impl Base {
     async fn merge(
@@ -174,7 +87,7 @@ impl Base {
         base: Option<Self>,
         left: Self,
         right: State,
-        own_commits: [OwnCommits; 2],
+        own_commits: Vec<OwnCommits>,
     ) -> Result<Self> {
         let (empty, mut modified_items) = (Schema::default(), BTreeSet::new());
         if let Some(base) = &base {
@@ -212,6 +125,7 @@ impl Base {
         match self {
             Self::State(state) => &state.schema,
             Self::Merged(merged) => &merged.schema,
+            Self::ByTable(bases) => &bases.schema,
         }
     }
 
@@ -220,6 +134,13 @@ impl Base {
         match self {
             Self::State(_) => BTreeSet::new(),
             Self::Merged(merged) => merged.ambiguous_drops.clone(),
+            Self::ByTable(bases) => {
+                let list_drops = |id| {
+                    let drops = self.get_table_base(id).list_ambiguous_drops();
+                    drops.into_iter().filter(move |item| item.0 == id)
+                };
+                bases.schema.list_tables().iter().flat_map(|table| list_drops(table.id)).collect()
+            }
         }
     }
 
@@ -228,6 +149,7 @@ impl Base {
         match self {
             Self::State(_) => true,
             Self::Merged(merged) => merged.is_complete,
+            Self::ByTable(bases) => bases.list_bases().all(Self::is_complete),
         }
     }
 
@@ -236,6 +158,11 @@ impl Base {
         match self {
             Self::State(state) => vec![state],
             Self::Merged(merged) => [merged.left.list_states(), vec![&merged.right]].concat(),
+            Self::ByTable(bases) => {
+                let mut revisions = BTreeSet::new();
+                let states = bases.list_bases().flat_map(Self::list_states);
+                states.filter(|state| revisions.insert(&state.revision)).collect()
+            }
         }
     }
 
@@ -254,8 +181,8 @@ impl Base {
         if !row.is_base_unknown || merger.result.owner.is_none() {
             return Ok(());
         }
-        for state in self.list_states() {
-            let id = merger.result.id;
+        let id = merger.result.id;
+        for state in self.get_table_base(id).list_states() {
             let Some(table) = state.find_table(id) else { continue };
             let value = state.get_value(id, key).await?;
             let values = merger.convert_row(Some(table), key, value.as_deref())?;
@@ -273,6 +200,9 @@ impl Base {
         match self {
             _ if self.get_schema().find_table_by_id(id).is_none() => Ok(BaseValue::Known(None)),
             Self::State(state) => Ok(BaseValue::Known(state.get_value(id, key).await?)),
+            Self::ByTable(_) => {
+                Box::pin(self.get_table_base(id).compute_value(id, key, known)).await
+            }
             Self::Merged(merged) => {
                 let address = Arc::as_ptr(merged).addr();
                 if let Some(value) = known.get(&address) {

@@ -22,3 +22,6 @@ Four keys stay shared. `heads/main` and its marker exist in any database, and ar
 renaming means copying everything; its delayed puts can still reach a database that is not a copy.
 
 **Tests:** `delayed_deletion_of_a_backup_spares_a_restored_earlier_backup`, `delayed_put_of_a_backup_changes_nothing_in_a_new_database`.
+
+**A fault of the first version.** On a store that applies `If-Match` to a missing key, a swap first gets its key, and that get added the segment a second time. Every backup
+to MinIO failed. Only the suite's run against MinIO showed it; `every_request_has_the_segment_once` now covers that path.

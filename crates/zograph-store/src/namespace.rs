@@ -58,3 +58,32 @@ pub(crate) fn restore_prefix(objects: &mut [ObjectInfo], stored_prefix: &str, pr
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+    use crate::Runtime;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_request_has_the_segment_once() {
+        let plain = Store::in_memory(Runtime::seeded(1));
+        let store = plain.clone_without_namespace();
+        store
+            .initialize_namespace(|| Some(KeyNamespace { segment: "n".into(), prefixes: &["a/"] }));
+        // A get then precedes each swap.
+        store.shared.matches_missing_keys.store(true, Relaxed);
+        for key in ["a/1", "a/2", "a/3", "b/1"] {
+            store.put_immutable(key, "old".into()).await.unwrap();
+        }
+        let etag = store.get("a/1").await.unwrap().etag;
+        assert_eq!(store.swap("a/1", "new".into(), Some(&etag)).await.check_definite(), Ok(true));
+        assert_eq!(store.get_range("a/1", 0..3).await.unwrap(), "new");
+        store.delete(vec!["a/3".to_owned()]).await.unwrap();
+        let list_keys =
+            |objects: Vec<ObjectInfo>| Vec::from_iter(objects.into_iter().map(|it| it.key));
+        assert_eq!(list_keys(store.list_page("a/", Some("a/1"), 9).await.unwrap()), ["a/2"]);
+        assert_eq!(list_keys(plain.list("").await.unwrap()), ["a/n/1", "a/n/2", "b/1"]);
+    }
+}

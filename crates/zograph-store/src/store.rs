@@ -206,8 +206,8 @@ impl Store {
     /// On a store that ignores `If-Match` for a missing key, a get precedes it.
     #[boxed_future]
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
-        let key = &*self.resolve_key(key);
-        if let Err(error) = check_key(key) {
+        let stored_key = &*self.resolve_key(key);
+        if let Err(error) = check_key(stored_key) {
             return SwapOutcome::Unknown(error);
         }
         let Shared { backend, swaps, matches_missing_keys, .. } = &*self.shared;
@@ -229,7 +229,7 @@ impl Store {
                     "the put of {key} was not sent: the get before it was unusually slow"
                 )));
             }
-            let outcome = backend.put_if(key, bytes, expected).await;
+            let outcome = backend.put_if(stored_key, bytes, expected).await;
             is_throttled = matches!(outcome, SwapOutcome::Throttled(_));
             outcome.check_definite().map(|_| outcome)
         };

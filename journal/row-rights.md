@@ -63,4 +63,4 @@ A tag change takes no version, so it cannot be an entry of the commit log. Its a
 
 For tokens, a row in `main` would be a second write after the swap of `access/tokens`, and a crash between the two would
 lose the entry or invent one. So the entry is in that object. Every server reads it every 2 s, so it keeps at most 100,
-and older ones move to pages named by their content. Backups do not copy those pages yet.
+and older ones move to pages named by their content.

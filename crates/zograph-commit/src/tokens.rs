@@ -18,6 +18,9 @@ use crate::{MAIN_BRANCH, Node, Result};
 /// The server's list of tokens. A copy without it would be open to every local user.
 pub const TOKENS_KEY: &str = "access/tokens";
 
+/// The prefix of the immutable pages of the tokens' audit log.
+pub const TOKEN_AUDIT_PREFIX: &str = "access/audit/";
+
 /// It is outside `access/`, so a loss of that prefix leaves it. Its body is `true`, or empty if
 /// release 0.2.0 wrote it, which set no flag in `main`.
 const MARKER_KEY: &str = "has-tokens";

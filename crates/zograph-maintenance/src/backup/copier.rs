@@ -12,7 +12,7 @@ use zograph_commit::format::{CheckpointRef, StoredHead};
 use zograph_commit::maintenance::{
     UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key, list_names, list_retired_names,
 };
-use zograph_commit::{BranchName, Error, Node, Result};
+use zograph_commit::{BranchName, Error, Node, Result, TOKEN_AUDIT_PREFIX};
 use zograph_store::{ObjectInfo, Store, StoreError, TransferWindow, read_format_version};
 use zograph_table::{FileId, OwnerId, StoredFile};
 
@@ -45,7 +45,8 @@ enum Transfer {
     File(StoredFile),
     /// No reference to a checkpoint has its size, so it is read to be compared.
     Checkpoint(FileId, FileState),
-    Intent(ObjectInfo),
+    /// An intent or a page of an audit log.
+    Listed(ObjectInfo),
 }
 
 pub(super) struct Copier {
@@ -160,7 +161,7 @@ impl Copier {
                 sizes.insert(intent, size);
                 std::future::ready(is_outdated)
             })
-            .map_ok(|(_, object)| self.start_transfer(Transfer::Intent(object)))
+            .map_ok(|(_, object)| self.start_transfer(Transfer::Listed(object)))
             .try_buffer_unordered(MAX_CONCURRENT_INTENTS)
             .try_collect::<()>()
             .await?;
@@ -183,9 +184,22 @@ impl Copier {
         let keys = names.map(|name| format_unpublished_name_key(name.as_str())).collect();
         self.destination.delete(keys).await?;
         for intent in intents.into_values() {
-            self.start_transfer(Transfer::Intent(intent)).await?;
+            self.start_transfer(Transfer::Listed(intent)).await?;
         }
         Ok(())
+    }
+
+    /// Copies the pages of the tokens' audit log that the destination lacks.
+    pub(super) async fn copy_token_audit_pages(self: &Arc<Self>) -> Result<()> {
+        let mut pages = self.source.store().list(TOKEN_AUDIT_PREFIX).await?;
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let copies = self.destination.list(TOKEN_AUDIT_PREFIX).await?;
+        let sizes = BTreeMap::from_iter(copies.into_iter().map(|copy| (copy.key, copy.size)));
+        pages.retain(|page| sizes.get(&page.key) != Some(&page.size));
+        let transfers = stream::iter(pages).map(|page| self.start_transfer(Transfer::Listed(page)));
+        transfers.buffer_unordered(MAX_CONCURRENT_INTENTS).try_collect().await
     }
 
     /// Dropping the result cancels the transfer.
@@ -200,7 +214,7 @@ impl Copier {
         let (key, expected_bytes) = match &transfer {
             Transfer::File(file) => (file.id().to_key(), file.byte_count()),
             Transfer::Checkpoint(file, _) => (file.to_key(), BUFFER_UNIT_BYTES),
-            Transfer::Intent(object) => (object.key.clone(), object.size),
+            Transfer::Listed(object) => (object.key.clone(), object.size),
         };
         let unit_count = expected_bytes.div_ceil(BUFFER_UNIT_BYTES).min(self.max_unit_count.into());
         let _reservation = self.buffer_units.acquire_many(unit_count as u32).await;
@@ -209,7 +223,7 @@ impl Copier {
             Ok::<Bytes, StoreError>(match &transfer {
                 Transfer::File(file) => self.source.tables().read_stored_file(file).await?,
                 Transfer::Checkpoint(..) => store.get(&key).await?.bytes,
-                Transfer::Intent(object) => store.get_range(&key, 0..object.size).await?,
+                Transfer::Listed(object) => store.get_range(&key, 0..object.size).await?,
             })
         };
         let bytes = self.downloads.run_transfer(expected_bytes, download).await?;

@@ -403,6 +403,9 @@ impl Backup {
         if has_retired_names {
             self.copier.copy_retired_names().await?;
         }
+        if tokens_hash.is_some() && (scans_all || tokens_hash != previous_tokens_hash) {
+            self.copier.copy_token_audit_pages().await?;
+        }
         copy_key_counter(self.source.store(), &self.destination).await?;
         let marker = AttemptMarker::put_marker(&self.destination, state).await?;
         first_marker.check_before_publication(&self.destination, state).await?;

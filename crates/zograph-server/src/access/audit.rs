@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, Result, TOKEN_AUDIT_PREFIX};
 use zograph_store::{Store, StoreError, decode_tagged, encode_tagged};
 
 /// The entries of an immutable page. The list of tokens holds up to twice as many.
@@ -50,12 +50,12 @@ pub struct TokenAuditPage {
     pub entries: Vec<TokenAuditEntry>,
     /// Continues the log; null on the last page.
     pub next_cursor: Option<String>,
-    /// Whether the store lacks the older entries, as a backup does.
+    /// Whether the store has lost the older entries.
     pub is_truncated: bool,
 }
 
 fn format_page_key(hash: blake3::Hash) -> String {
-    format!("access/audit/{hash}")
+    format!("{TOKEN_AUDIT_PREFIX}{hash}")
 }
 
 impl TokenAuditPage {

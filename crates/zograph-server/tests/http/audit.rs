@@ -90,6 +90,12 @@ async fn each_change_of_the_tokens_is_logged_once() {
         entries.iter().rev().map(|it| json!([it["author"], it["action"], it["token"]["name"]]));
     assert_eq!((Vec::from_iter(rows), &last_page["is_truncated"]), (expected, &json!(false)));
 
+    let (node, store) = (root.service.get_database().node(), Store::in_memory(Runtime::seeded(2)));
+    zograph_maintenance::back_up_database(node, store.clone(), Default::default()).await.unwrap();
+    let service = Service::open(store, ServiceOptions::default()).await.unwrap();
+    let copy = Administrator { service, secret: root.secret.clone() };
+    assert_eq!(copy.read_entries("/v1/tokens/audit?").await.0, entries);
+
     let store = root.service.get_database().store();
     let pages = store.list("access/audit/").await.unwrap();
     store.delete(pages.into_iter().map(|page| page.key).collect()).await.unwrap();

@@ -23,5 +23,7 @@ renaming means copying everything; its delayed puts can still reach a database t
 
 **Tests:** `delayed_deletion_of_a_backup_spares_a_restored_earlier_backup`, `delayed_put_of_a_backup_changes_nothing_in_a_new_database`.
 
-**A fault of the first version.** On a store that applies `If-Match` to a missing key, a swap first gets its key, and that get added the segment a second time. Every backup
+**Faults of the first version.** A copy that had lost both `heads/main` and its marker counted as an empty store, because its other keys were unknown, so a server created a new
+database without tokens there. A head or an intent of any copy now proves a database. So does a stray one that a backup has put into an emptied destination, until it is deleted.
+On a store that applies `If-Match` to a missing key, a swap first gets its key, and that get added the segment a second time. Every backup
 to MinIO failed. Only the suite's run against MinIO showed it; `every_request_has_the_segment_once` now covers that path.

@@ -6,7 +6,7 @@ use std::fmt::Write as _;
 use zograph_store::{Store, boxed_future};
 use zograph_table::OwnerId;
 
-use crate::format::Epoch;
+use crate::format::{DatabaseId, Epoch};
 use crate::{Error, ErrorCode, Result, compute_digest};
 
 /// The branch that every database has.
@@ -52,13 +52,16 @@ impl KeySpace {
         Ok(names)
     }
 
-    /// Returns the key of some name's object, in any format.
+    /// Returns the key of some name's object, in any format and of any copy.
     pub(crate) async fn find_any_key(&self, store: &Store) -> Result<Option<String>> {
         let list_first = |prefix| store.list_page(prefix, None, 1);
         let (flat, sharded) =
             futures::try_join!(list_first(self.flat_prefix), list_first(self.sharded_prefix))?;
+        let copy_prefix = [self.sharded_prefix, DatabaseId::SEGMENT_PREFIX].concat();
         let is_valid = |key: &String| {
-            BranchName::parse_key(self.flat_prefix, key).is_some() || self.parse_key(key).is_some()
+            key.starts_with(&copy_prefix)
+                || BranchName::parse_key(self.flat_prefix, key).is_some()
+                || self.parse_key(key).is_some()
         };
         Ok(flat.into_iter().chain(sharded).map(|object| object.key).find(is_valid))
     }

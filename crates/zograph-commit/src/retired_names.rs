@@ -16,7 +16,7 @@ use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
 use crate::name::{HEADS, LIST_PAGE_SIZE, format_intent_prefix, list_names};
 use crate::{BranchName, Error, Result};
 
-const INTENT_PREFIX: &str = "intents/";
+pub(crate) const INTENT_PREFIX: &str = "intents/";
 const LOST_HEAD_PREFIX: &str = "lost-heads/";
 
 /// Declares that the intents of `name` in `store` belong to no head yet, unless it was given up there.

@@ -38,6 +38,9 @@ pub(super) enum Origin {
 }
 
 impl DatabaseId {
+    /// Starts the segment that the keys of a copy have.
+    pub(crate) const SEGMENT_PREFIX: &str = "copy-";
+
     pub(crate) fn generate(runtime: &Runtime) -> Self {
         let nonce = u128::from(runtime.generate_u64()) << 64 | u128::from(runtime.generate_u64());
         Self { nonce: nonce.to_be_bytes(), origin: Origin::Creation }
@@ -70,7 +73,7 @@ impl DatabaseId {
     /// the same file IDs.
     pub fn get_key_namespace(&self) -> Option<KeyNamespace> {
         matches!(self.origin, Origin::NamespacedCopy(_)).then(|| KeyNamespace {
-            segment: format!("copy-{self}"),
+            segment: format!("{}{self}", Self::SEGMENT_PREFIX),
             prefixes: NAMESPACED_PREFIXES,
         })
     }

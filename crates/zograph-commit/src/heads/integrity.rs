@@ -14,7 +14,7 @@ use crate::format::{DatabaseId, Head, StoredHead};
 use crate::identity::publication::{Replacement, read_optional_object};
 use crate::identity::{Continuity, create_missing_database_error, read_marker};
 use crate::name::HEADS;
-use crate::retired_names::format_lost_head_key;
+use crate::retired_names::{INTENT_PREFIX, format_lost_head_key};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
 
 /// Reads the head of `name` without opening the branch in the node.
@@ -151,21 +151,26 @@ impl HeadTracker {
         Ok(marker.map(|_| format!("{key} exists")))
     }
 
-    /// Covers a database of format 1, which has no markers. An intent of a later format proves nothing:
-    /// a committer writes one before its swap can tell that the database was deleted.
+    /// Covers a database of format 1, which has no markers, and a copy, whose tokens a new database would
+    /// not find. Any other intent proves nothing: a committer writes one before its swap can tell that
+    /// the database was deleted.
     async fn find_database_evidence(&self) -> Result<Option<String>> {
         if let Some(id) = self.scope.context.identity.get_database_id() {
             return Ok(Some(format!("this process has opened database {id}")));
         }
         let (store, intent_prefix) = (self.scope.store(), self.scope.name().format_intent_prefix());
-        let (mut evidence, intents) = futures::try_join!(
+        let (mut evidence, any_intents) = futures::try_join!(
             HEADS.find_any_key(store),
-            store.list_page(&intent_prefix, None, 1).err_into()
+            store.list_page(INTENT_PREFIX, None, 1).err_into()
         )?;
-        if let (None, Some(intent)) = (&evidence, intents.first())
-            && read_format_version(&intent.key, &store.get(&intent.key).await?.bytes) == Ok(1)
-        {
-            evidence = Some(intent.key.clone());
+        if evidence.is_none() && !any_intents.is_empty() {
+            let copy_prefix = [INTENT_PREFIX, DatabaseId::SEGMENT_PREFIX].concat();
+            evidence = store.list_page(&copy_prefix, None, 1).await?.pop().map(|intent| intent.key);
+            if let Some(intent) = store.list_page(&intent_prefix, None, 1).await?.pop()
+                && read_format_version(&intent.key, &store.get(&intent.key).await?.bytes) == Ok(1)
+            {
+                evidence = Some(intent.key);
+            }
         }
         Ok(evidence.map(|key| format!("{key} exists")))
     }

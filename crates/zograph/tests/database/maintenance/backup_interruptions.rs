@@ -443,3 +443,22 @@ async fn rescan_repairs_a_killed_backup_that_has_lost_its_parts() {
     assert_eq!(dump_database(&destination).await, dump_database(&source).await);
     destination.assert_undamaged().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_that_has_lost_the_head_and_the_marker_of_main_is_not_an_empty_store() {
+    for has_fork in [false, true] {
+        let (source, writer, copy) = create_outdated_backup(1).await;
+        if has_fork {
+            writer.fork("feature", "main").await;
+            try_backup(&source, &copy).await.unwrap();
+        }
+        copy.objects.delete(&["heads/main", "branch-names/main"].map(str::to_owned)).await.unwrap();
+        let (keys, database) = (copy.list_keys(""), copy.start_process().database.clone());
+        assert_error(database.has_main().await, ErrorCode::Damaged, "/copy-");
+        assert_error(database.create_main().await, ErrorCode::Damaged, "/copy-");
+        if has_fork {
+            assert_error(try_backup(&source, &copy).await, ErrorCode::InvalidRequest, "database");
+        }
+        assert_eq!(copy.list_keys(""), keys);
+    }
+}

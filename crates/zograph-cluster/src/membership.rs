@@ -24,6 +24,8 @@ const PROBE_DELAY_LIMIT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this time a process exits without having left the list.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this time a process that is still joining uses the list that it has.
+const JOIN_WAIT: Duration = Duration::from_secs(2);
 /// Later maintenance repeats a change that is still necessary after this many tries.
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 6;
 
@@ -40,8 +42,12 @@ impl Service for ForwardChanges {
 pub(crate) struct Membership {
     /// True between joining and leaving.
     is_member: AtomicBool,
+    /// True once the list has been read.
+    has_list: AtomicBool,
     /// The highest generation in a message since the last read of the list.
     observed_generation: AtomicU64,
+    /// Locked for writing during [`Cluster::join`].
+    joining: tokio::sync::RwLock<()>,
     read_at: Mutex<Option<Instant>>,
     maintained_at: Mutex<Option<Instant>>,
     queued_changes: Mutex<BTreeSet<Change>>,
@@ -71,6 +77,7 @@ impl Cluster {
             }
             std::future::ready(())
         });
+        let _joining = self.0.membership.joining.write().await;
         self.0.membership.is_member.store(true, Relaxed);
         self.write_changes([Change::Join(member)].into()).await;
         // The probe carries the new generation, which spreads from there with every call.
@@ -94,10 +101,27 @@ impl Cluster {
         Ok(self.get_view().peers.values().cloned().collect())
     }
 
+    /// Whether this process has read the list, and is not in its first attempt to join.
+    pub fn has_list(&self) -> bool {
+        self.0.membership.has_list.load(Relaxed) && self.0.membership.joining.try_read().is_ok()
+    }
+
+    /// Reads the list, unless this process has. It then stays current while the process is in use.
+    pub async fn load_list(&self) -> Result<()> {
+        // While this process is not listed, those that started with it are probably missing too.
+        drop(timeout(JOIN_WAIT, self.0.membership.joining.read()).await);
+        let _access = self.0.membership.list_access.lock().await;
+        if !self.0.membership.has_list.load(Relaxed) {
+            self.read_list().await?;
+        }
+        Ok(())
+    }
+
     /// Says that this process is in use, which starts any maintenance that is due.
     pub fn record_activity(&self) {
         let Membership { is_member, maintained_at, .. } = &self.0.membership;
-        if !is_member.load(Relaxed) {
+        let is_observer = self.has_list() && self.0.local_member.get().is_none();
+        if !is_member.load(Relaxed) && !is_observer {
             return;
         }
         let Some(mut maintained_at) = maintained_at.try_lock() else { return };
@@ -211,6 +235,7 @@ impl Cluster {
             Err(StoreError::NotFound { .. } | StoreError::Damaged { .. }) => MemberList::default(),
             list => list?,
         });
+        self.0.membership.has_list.store(true, Relaxed);
         Ok(etag)
     }
 

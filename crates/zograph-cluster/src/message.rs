@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// Increment it when a message of any [`Service`] changes. Only members with equal values call
 /// each other.
-pub const PEER_PROTOCOL: u16 = 1;
+pub const PEER_PROTOCOL: u16 = 2;
 
 pub(crate) const MAGIC: &[u8] = b"ZOCL";
 

@@ -28,10 +28,6 @@ pub trait Transport: Send + Sync {
 pub enum Lane {
     /// Writes, heads and the log.
     Commits,
-    /// Reads.
-    Reads,
-    /// Reads whose answers are so large that they would delay the others.
-    LargeReads,
     /// The calls whose delay causes a takeover.
     Heartbeats,
     /// The service calls of [`Priority::Read`]. The threads of commits do not run them.

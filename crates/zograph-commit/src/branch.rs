@@ -10,7 +10,7 @@ use zograph_store::{Runtime, Store, boxed_future, decode_object};
 use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
-use crate::followers::{BranchRoles, Followers};
+use crate::followers::Followers;
 use crate::fork_points::ForkPointCache;
 use crate::format::{
     Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE,
@@ -23,7 +23,8 @@ use crate::operations::{
     MaintenanceOperation, Request, decide_request, find_replay, validate_write_id,
 };
 use crate::peer::PeerClient;
-use crate::reader::{ReadRoute, Reader};
+use crate::read_routing::{BranchRoles, ReadRoute, ReadRouter};
+use crate::reader::Reader;
 use crate::routing::Router;
 use crate::{
     BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write, WriteError,
@@ -48,6 +49,7 @@ pub(crate) struct Components {
     pub(crate) view: Arc<View>,
     pub(crate) router: Arc<Router>,
     pub(crate) followers: Arc<Followers>,
+    pub(crate) read_router: Arc<ReadRouter>,
     pub(crate) reader: Arc<Reader>,
     pub(crate) fork_points: ForkPointCache,
 }
@@ -66,11 +68,27 @@ impl Branch {
         let view = View::new(heads.clone(), peers.clone(), log.clone());
         let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
         let followers = Followers::new(heads.clone(), peers.clone(), view.clone(), router.clone());
-        let reader =
-            Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone(), followers.clone());
+        let read_router = ReadRouter::new(
+            heads.clone(),
+            peers.clone(),
+            view.clone(),
+            router.clone(),
+            followers.clone(),
+        );
+        let reader = Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone());
         let fork_points = ForkPointCache::default();
-        let components =
-            Components { scope, heads, peers, log, view, router, followers, reader, fork_points };
+        let components = Components {
+            scope,
+            heads,
+            peers,
+            log,
+            view,
+            router,
+            followers,
+            read_router,
+            reader,
+            fork_points,
+        };
         Self(Arc::new(components))
     }
 
@@ -99,7 +117,7 @@ impl Branch {
         write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        self.0.followers.record_request(false);
+        self.0.followers.record_write();
         self.send_request(Request::Write { write, nonce }).await
     }
 
@@ -471,7 +489,7 @@ impl Branch {
         self.retry_read(|| self.0.reader.load_commit(version)).await
     }
 
-    /// Has a follower pass the payload to its [`ReadHandler`](crate::ReadHandler), and returns the
+    /// Has a replica pass the payload to its [`ReadHandler`](crate::ReadHandler), and returns the
     /// result. Returns `None` if the caller should run the read itself, and then may not have called
     /// `encode_payload`.
     pub async fn forward_read(
@@ -479,18 +497,24 @@ impl Branch {
         route: ReadRoute,
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Option<Result<Bytes>> {
-        self.0.reader.forward_read(route, encode_payload).await
-    }
-
-    /// Runs `read`, which [`forward_read`](Self::forward_read) has left to this process, perhaps
-    /// because of an old head. Cancels it and returns `None` if its own head read shows that the
-    /// branch has become busy, so that the caller can forward it instead of loading the branch.
-    pub async fn run_unless_busy<T>(&self, read: impl Future<Output = T>) -> Option<T> {
-        self.0.reader.run_unless_busy(read).await
+        let Components { scope, read_router, reader, .. } = &*self.0;
+        let is_cached = |version| reader.find_cached_snapshot(version).is_some();
+        if !scope.context.options.forwards_reads
+            || scope.context.options.transport.is_none()
+            || route.version.is_some_and(is_cached) && !read_router.is_busy_committer()
+        {
+            return None;
+        }
+        read_router.forward_read(route, encode_payload).await.transpose()
     }
 
     /// Returns the present committer and its followers.
     pub async fn read_roles(&self) -> Result<BranchRoles> {
-        self.0.scope.limit_read_time(self.0.followers.read_roles()).await
+        self.0.scope.limit_read_time(self.0.read_router.read_roles()).await
+    }
+
+    /// Whether this process applies the log in the background, for reads or as a successor.
+    pub(crate) fn is_following(&self) -> bool {
+        self.0.read_router.follower.is_following() || self.0.followers.is_following()
     }
 }

@@ -23,9 +23,10 @@
 //! | `replica` | Makes the reads of writes for a committer |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
-//! | `followers` | Appoints followers, applies the log as one, and takes over as the standby |
-//! | `reader` | Resolves versions, and sends reads to followers |
-//! | `branch`, `peer_handler`, `node`, `members`, `name_catalog`, `listing` | The public handles |
+//! | `followers` | Appoints the standbys, and takes over as one |
+//! | `read_routing` | Sends reads to replicas, and answers them as one |
+//! | `reader` | Resolves versions |
+//! | `branch`, `peer_handler`, `node`, `read_services`, `members`, `name_catalog`, `listing` | The public handles |
 //! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `finalization`, `tokens` | Long operations, and what must stay readable |
 //! | `maintenance` | What the crate `zograph-maintenance` needs besides the public handles |
 //!
@@ -62,6 +63,8 @@ mod options;
 mod peer;
 mod peer_handler;
 mod pins;
+mod read_routing;
+mod read_services;
 mod reader;
 mod replica;
 mod result_expiry;
@@ -77,7 +80,6 @@ pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::{Evaluator, PrefetchMode};
-pub use followers::BranchRoles;
 pub use fork_points::ForkPoint;
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
@@ -95,7 +97,8 @@ pub use operations::{
     MAX_WRITE_ID_BYTES, SINGLE_BRANCH_SUFFIX, Write, generate_write_id, validate_write_id,
 };
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
-pub use reader::{Commit, ReadRoute};
+pub use read_routing::{BranchRoles, ReadClass, ReadRoute};
+pub use reader::Commit;
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{
     HeldMemory, MAX_COMMIT_BYTES, MAX_LEASE_DURATION, Prefetcher, ScanPage, Snapshot, Transaction,

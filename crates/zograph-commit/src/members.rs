@@ -38,6 +38,7 @@ impl Node {
     pub async fn join_cluster(&self, zone: Option<String>) {
         let Some(address) = self.options().address.clone() else { return };
         replica::register_handler(&self.context, &self.replica_checkpoints);
+        self.register_read_services();
         let context = Arc::downgrade(&self.context);
         self.cluster().set_handler::<ReadCacheUse, _>(move |()| {
             let statistics = context.upgrade().map(|it| it.tables.get_cache_statistics());

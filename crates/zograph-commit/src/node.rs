@@ -15,7 +15,7 @@ use zograph_cluster::Cluster;
 use zograph_store::{Store, boxed_future};
 use zograph_table::{MemoryClass, Reservation, TableOptions, TableStore};
 
-use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQuota};
+use crate::context::{AdaptiveDelay, Context, LogBudget, REQUEST_TIMEOUT, ReadQueues};
 use crate::heads::read_database_id;
 use crate::identity::{Identity, create_missing_database_error, read_marker};
 use crate::log::retry_after_missing_file;
@@ -32,6 +32,10 @@ use crate::{
 /// The memory that the states of unused branches may hold, besides the most recent one.
 const MAX_IDLE_BRANCH_BYTES: u64 = 192 << 20;
 
+/// Each followed branch holds up to about this much of recent commits.
+const FOLLOWED_BRANCH_BYTES: usize = 100 << 20;
+const MAX_STANDBY_BRANCH_COUNT: usize = 4;
+
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
 
 struct OpenBranches {
@@ -42,7 +46,7 @@ struct OpenBranches {
     reservation: Reservation,
 }
 
-/// Runs the payload of [`Branch::forward_read`] on a follower's node. It must read as it would for a
+/// Runs the payload of [`Branch::forward_read`] on a replica's node. It must read as it would for a
 /// client of that node.
 pub type ReadHandler = fn(Node, Bytes) -> BoxFuture<'static, Result<Bytes>>;
 
@@ -51,7 +55,7 @@ pub type ReadHandler = fn(Node, Bytes) -> BoxFuture<'static, Result<Bytes>>;
 pub struct Node {
     pub(crate) context: Arc<Context>,
     branches: Arc<Mutex<OpenBranches>>,
-    read_handler: Arc<OnceLock<ReadHandler>>,
+    pub(crate) read_handler: Arc<OnceLock<ReadHandler>>,
     pub(crate) replica_checkpoints: Arc<ReplicaCheckpoints>,
 }
 
@@ -98,10 +102,16 @@ impl Node {
             let request = Request::Names(NameOperation::Update(vec![entry]));
             async move { Ok(main.ok_or_else(create_error)??.submit(request).await?.result) }.boxed()
         };
+        let pools = options.thread_pools.clone().unwrap_or_else(shared_pools);
         let context = Context {
             update_catalog: Box::new(update_catalog),
-            pools: options.thread_pools.clone().unwrap_or_else(shared_pools),
-            read_quota: ReadQuota::new(tables.memory()),
+            read_queues: ReadQueues::new(pools.clone()),
+            pools,
+            standby_slots: tokio::sync::Semaphore::new(
+                (tables.memory().get_max_bytes(MemoryClass::Cache) / FOLLOWED_BRANCH_BYTES)
+                    .clamp(1, MAX_STANDBY_BRANCH_COUNT),
+            ),
+            replica_health: Mutex::default(),
             swap_hedge_delay: AdaptiveDelay::new(options.publishing),
             run_queues: <_>::default(),
             log_budget: LogBudget::new(tables.memory().clone(), Box::new(evict_branches)),
@@ -163,6 +173,25 @@ impl Node {
         self.branches.lock().open_branch(&self.context, name)
     }
 
+    pub(crate) fn find_open_branch(&self, name: &str) -> Option<Branch> {
+        Some(self.branches.lock().by_name.get(name)?.0.clone())
+    }
+
+    /// Returns a function that returns this node while it has another handle.
+    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + use<> {
+        let (context, branches) = (Arc::downgrade(&self.context), Arc::downgrade(&self.branches));
+        let read_handler = self.read_handler.clone();
+        let replica_checkpoints = Arc::downgrade(&self.replica_checkpoints);
+        move || {
+            Some(Self {
+                context: context.upgrade()?,
+                branches: branches.upgrade()?,
+                read_handler: read_handler.clone(),
+                replica_checkpoints: replica_checkpoints.upgrade()?,
+            })
+        }
+    }
+
     /// Whether a write has been refused for overload within a second, so that
     /// [`Branch::check_write_capacity`] is worth its cost.
     pub fn is_shedding_writes(&self) -> bool {
@@ -175,12 +204,11 @@ impl Node {
         if Cluster::is_service_request(&request) {
             return self.answer_service_request(request).await;
         }
-        let find_branch = |name: &str| Some(self.branches.lock().by_name.get(name)?.0.clone());
-        let create_read = |payload| Some(self.read_handler.get()?(self.clone(), payload));
-        peer_handler::handle_request(request, find_branch, create_read).await
+        let find_branch = |name: &str| self.find_open_branch(name);
+        peer_handler::handle_request(request, find_branch).await
     }
 
-    /// Lets this node answer reads as a follower. Only the first call has an effect.
+    /// Lets this node answer reads as a replica. Only the first call has an effect.
     pub fn set_read_handler(&self, handler: ReadHandler) {
         self.read_handler.get_or_init(|| handler);
     }
@@ -242,10 +270,9 @@ impl Node {
                 statistics.committer_branches.push(branch.name().to_string());
                 statistics.pending_request_count += committer.count_pending() as u64;
                 statistics.compaction_backlog += committer.count_unmerged_runs() as u64;
-                let roster = branch.0.followers.coordinator.answer_applicant(&committer, None);
-                let followers = roster.followers.into_iter();
+                let followers = branch.0.followers.list_successors().into_iter();
                 statistics.followers.extend(followers.map(|it| (branch.name().to_string(), it)));
-            } else if branch.0.followers.is_following() {
+            } else if branch.is_following() {
                 statistics.followed_branches.push(branch.name().to_string());
             }
         }
@@ -310,14 +337,14 @@ impl OpenBranches {
 
     /// Drops the least recently used branches that nothing refers to, beyond `max_bytes` or the budget.
     fn evict_idle_branches(&mut self, max_bytes: u64) {
-        let followed = self.by_name.values().filter(|it| it.0.0.followers.is_following());
+        let followed = self.by_name.values().filter(|it| it.0.is_following());
         let followed_bytes: u64 = followed.map(|it| it.0.0.view.get_byte_count()).sum();
         let reachable_bytes = self.reservation.compute_reachable_bytes() as u64;
         let max_bytes = max_bytes.min(reachable_bytes.saturating_sub(followed_bytes));
         let idle = self.by_name.iter().filter(|(_, (branch, _))| {
             Arc::strong_count(&branch.0) == 1
                 && !branch.0.router.role.is_claimed()
-                && !branch.0.followers.is_following()
+                && !branch.is_following()
         });
         let mut idle: Vec<_> = idle.collect();
         idle.sort_by_key(|(_, (_, last_use))| std::cmp::Reverse(*last_use));

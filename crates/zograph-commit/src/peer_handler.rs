@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
 use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
@@ -14,7 +13,6 @@ use crate::{Branch, Result};
 pub(crate) async fn handle_request(
     message: Bytes,
     find_branch: impl FnOnce(&str) -> Option<Branch>,
-    create_read: impl FnOnce(Bytes) -> Option<BoxFuture<'static, Result<Bytes>>>,
 ) -> Bytes {
     let envelope = decode_object::<Envelope>("peer request", &message);
     // A committer holds tens of thousands of these calls, so each keeps as little as it can.
@@ -27,7 +25,7 @@ pub(crate) async fn handle_request(
                         && branch.0.scope.context.identity.get_database_id() == Some(database_id)
             };
             match find_branch(&branch).filter(has_database) {
-                Some(branch) => answer_request(&branch, epoch, request, create_read).await,
+                Some(branch) => answer_request(&branch, epoch, request).await,
                 None => Ok(PeerResponse::NotCommitter),
             }
         }
@@ -43,28 +41,8 @@ async fn answer_request(
     branch: &Branch,
     epoch: Epoch,
     request: PeerRequest,
-    create_read: impl FnOnce(Bytes) -> Option<BoxFuture<'static, Result<Bytes>>>,
 ) -> Result<PeerResponse> {
-    let followers = &branch.0.followers;
     Ok(match request {
-        PeerRequest::Read { .. } | PeerRequest::PingFollower if !followers.accepts_reads() => {
-            PeerResponse::NotFollower
-        }
-        PeerRequest::PingFollower => PeerResponse::Acknowledged,
-        PeerRequest::Read { affinity, may_be_long, is_large, payload } => {
-            match create_read(payload) {
-                Some(read) => {
-                    Box::pin(branch.0.reader.answer_forwarded_read(
-                        affinity,
-                        may_be_long,
-                        is_large,
-                        read,
-                    ))
-                    .await
-                }
-                None => PeerResponse::NotFollower,
-            }
-        }
         PeerRequest::AwaitRoleChange => Box::pin(await_role_change(branch, epoch)).await,
         PeerRequest::PingStandby => {
             let get_status = |detector: &FailureDetector, now| {
@@ -161,9 +139,9 @@ async fn answer_as_committer(
             PeerResponse::Batches(batches)
         }
         PeerRequest::AdmitLoad { after_position, last_position, intent_count } => {
-            let batches =
-                committer.recent_batches.lock().list_batches(after_position, last_position);
-            match !batches.is_empty() || coordinator.admit_load(&committer, intent_count) {
+            let mut recent = committer.recent_batches.lock();
+            let is_in_memory = !recent.list_batches(after_position, last_position).is_empty();
+            match is_in_memory || recent.admit_load(intent_count) {
                 true => PeerResponse::Acknowledged,
                 false => PeerResponse::Busy,
             }
@@ -185,9 +163,6 @@ async fn answer_as_committer(
             }
             PeerResponse::Roster(roster, briefing)
         }
-        PeerRequest::Read { .. }
-        | PeerRequest::PingFollower
-        | PeerRequest::PingStandby
-        | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
+        PeerRequest::PingStandby | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })
 }

@@ -63,17 +63,17 @@ define_counters! {
     Checkpoints "checkpoints" "Checkpoints installed.",
     Merges "merges" "Background merges of runs published.",
     JobsAborted "jobs_aborted" "Jobs aborted for missing heartbeats.",
-    Appointments "appointments" "Times that this process became a follower.",
-    ForwardedReads "forwarded_reads" "Reads that a follower answered for this process.",
-    FailedForwards "failed_forwards" "Reads that ran locally because no follower could answer them.",
-    RefusedReads "refused_reads" "Reads refused because their followers were overloaded.",
+    Appointments "appointments" "Times that this process began to follow a log for reads.",
+    ForwardedReads "forwarded_reads" "Reads that a replica answered for this process.",
+    FailedForwards "failed_forwards" "Reads that ran locally because no replica could answer them.",
+    RefusedReads "refused_reads" "Reads refused because their replicas were overloaded.",
     FollowerReads "follower_reads" "Reads answered for other processes.",
     StateLoads "state_loads" "Branch states loaded from a checkpoint.",
     HistoryLoads "history_loads" "Earlier versions reconstructed from a checkpoint.",
     MissingFileRetries "missing_file_retries" "Reads repeated because a file was missing.",
 }
 
-/// A process that the committer has appointed to apply its log.
+/// A replica that applies a branch's log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FollowerInfo {
     /// Where peers reach it.
@@ -82,7 +82,7 @@ pub struct FollowerInfo {
     pub is_standby: bool,
     /// Whether other processes send it their reads.
     pub serves_reads: bool,
-    /// The number of commits that it had not applied at its last heartbeat; `None` while it loads.
+    /// The number of commits that it has not applied; `None` while it loads.
     pub lag: Option<u64>,
     /// The CPU that reads take on it, in thousandths of a core.
     pub load_millicores: u32,

@@ -1,6 +1,6 @@
-//! The reads that a process sends to a follower of their branch, and their evaluation there.
+//! The reads that a process sends to a replica of their branch, and their evaluation there.
 //!
-//! A payload is the JSON of a request, after a byte that names its kind. The follower runs it as it
+//! A payload is the JSON of a request, after a byte that names its kind. The replica runs it as it
 //! would run its own client's, so both give the same answer.
 
 use std::collections::BTreeSet;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zograph_commit::format::{decode_row, encode_row};
-use zograph_commit::{Error, ErrorCode, Node, ReadRoute, Result};
+use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadRoute, Result};
 use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
@@ -35,7 +35,7 @@ const MAX_PAYLOAD_BYTES: usize = 1 << 20;
 /// An answer that holds more is not a small read.
 const MAX_SMALL_ANSWER_BYTES: usize = 256 << 10;
 
-/// A smaller parsed request is bounded by the number of reads that a follower runs at once.
+/// A smaller parsed request is bounded by the number of reads that a replica runs at once.
 const MIN_RESERVED_PARSE_BYTES: usize = 16 << 10;
 
 /// A request for more rows probably has a large answer.
@@ -44,21 +44,21 @@ const MAX_SMALL_ROW_COUNT: usize = 4_000;
 /// The branches whose read right the answer depends on, and the JSON of the response.
 type Answer = (BTreeSet<String>, Result<Bytes>);
 
-/// A request that a follower can answer.
+/// A request that a replica can answer.
 pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
     /// The first byte of the payload.
     const KIND: u8;
 
-    /// The branch whose followers answer, and what chooses among them.
+    /// The branch whose replicas answer, and what chooses among them.
     fn get_route(&self) -> (&str, ReadRoute);
 
     /// Returns the JSON of the response.
     async fn answer_locally(self, database: &Database) -> Result<Bytes>;
 }
 
-fn create_route(version: Option<u64>, key: &impl Serialize, may_be_long: bool) -> ReadRoute {
+fn create_route(version: Option<u64>, key: &impl Serialize) -> ReadRoute {
     let affinity = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(key).unwrap_or_default());
-    ReadRoute { version, affinity, may_be_long, may_be_large: false }
+    ReadRoute { version, affinity, class: ReadClass::Normal }
 }
 
 fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
@@ -75,17 +75,16 @@ impl FollowerRead for ReadRequest {
     fn get_route(&self) -> (&str, ReadRoute) {
         let version = self.version;
         let route = match self.requests.first() {
-            Some(ReadOperation::Get { table, key }) => create_route(version, &(table, key), false),
+            Some(ReadOperation::Get { table, key }) => create_route(version, &(table, key)),
             Some(ReadOperation::Edges { table, from, to, .. }) => {
-                create_route(version, &(table, from, to), false)
+                create_route(version, &(table, from, to))
             }
-            Some(ReadOperation::Scan { table, .. }) => create_route(version, table, false),
-            None => create_route(version, &(), false),
+            Some(ReadOperation::Scan { table, .. }) => create_route(version, table),
+            None => create_route(version, &()),
         };
-        (
-            &self.branch,
-            ReadRoute { may_be_large: self.count_max_rows() > MAX_SMALL_ROW_COUNT, ..route },
-        )
+        let is_large = self.count_max_rows() > MAX_SMALL_ROW_COUNT;
+        let class = if is_large { ReadClass::Large } else { ReadClass::Normal };
+        (&self.branch, ReadRoute { class, ..route })
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {
@@ -97,7 +96,7 @@ impl FollowerRead for QueryRequest {
     const KIND: u8 = b'Q';
 
     fn get_route(&self) -> (&str, ReadRoute) {
-        (&self.branch, create_route(self.version, &(&self.query, &self.parameters), true))
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters)))
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {
@@ -109,7 +108,7 @@ impl FollowerRead for QueryStreamRequest {
     const KIND: u8 = b'S';
 
     fn get_route(&self) -> (&str, ReadRoute) {
-        (&self.branch, create_route(self.version, &(&self.query, &self.parameters), true))
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters)))
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {
@@ -146,19 +145,19 @@ macro_rules! define_follower_reads {
 }
 
 define_follower_reads! {
-    LogRequest, b'L', get_log, |request| (&request.branch, create_route(None, &"log", false));
+    LogRequest, b'L', get_log, |request| (&request.branch, create_route(None, &"log"));
     WriteReceiptRequest, b'W', get_write_receipt,
-        |request| (&request.branch, create_route(None, &request.write_id, false));
+        |request| (&request.branch, create_route(None, &request.write_id));
     TablesRequest, b'T', list_tables,
-        |request| (&request.branch, create_route(None, &request.version, false));
+        |request| (&request.branch, create_route(None, &request.version));
     ChangesRequest, b'C', get_changes,
-        |request| (&request.branch, create_route(None, &"changes", true));
+        |request| (&request.branch, ReadRoute { class: ReadClass::LongPoll, ..create_route(None, &"changes") });
     RowHistoryRequest, b'H', get_row_history,
-        |request| (&request.branch, create_route(None, &(&request.table, &request.key), true));
+        |request| (&request.branch, create_route(None, &(&request.table, &request.key)));
     TransactionRequest, b'X', run_transaction,
-        |request| (&request.branch, create_route(None, &request.statements.first(), true));
+        |request| (&request.branch, create_route(None, &request.statements.first()));
     DiffRequest, b'D', get_diff,
-        |request| (request.get_branches()[0], create_route(None, &request.get_branches(), true));
+        |request| (request.get_branches()[0], create_route(None, &request.get_branches()));
 }
 
 async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Result<Bytes> {
@@ -174,7 +173,7 @@ async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Resul
 
 /// The [`ReadHandler`](zograph_commit::ReadHandler) of a database.
 ///
-/// The sender knows its client's rights. The follower assumes all, and says which it has used.
+/// The sender knows its client's rights. The replica assumes all, and says which it has used.
 pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     async move {
         let reservation =
@@ -203,7 +202,7 @@ pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Resu
 }
 
 impl Database {
-    /// Returns a follower's JSON response to `request`, or `None` if it must run in this process.
+    /// Returns a replica's JSON response to `request`, or `None` if it must run in this process.
     pub(crate) async fn forward_request<R: FollowerRead>(
         &self,
         request: &R,
@@ -228,27 +227,16 @@ impl Database {
         }
     }
 
-    /// Returns the `decode`d response of a follower to `request`, or else that of `run_locally`.
+    /// Returns the `decode`d response of a replica to `request`, or else that of `run_locally`.
     pub(crate) async fn route_request<T, F: Future<Output = Result<T>>>(
         &self,
         request: &impl FollowerRead,
         decode: fn(Bytes) -> Option<T>,
         run_locally: impl Fn() -> F,
     ) -> Result<T> {
-        let mut may_reroute = !self.is_follower && self.node().forwards_reads();
-        loop {
-            if let Some(response) =
-                self.forward_request(request).await.transpose()?.and_then(decode)
-            {
-                return Ok(response);
-            }
-            let read = pin!(run_locally());
-            let branch =
-                std::mem::take(&mut may_reroute).then(|| self.get_branch(request.get_route().0));
-            let Some(Ok(branch)) = branch else { return read.await };
-            if let Some(result) = branch.run_unless_busy(read).await {
-                return result;
-            }
+        match self.forward_request(request).await.transpose()?.and_then(decode) {
+            Some(response) => Ok(response),
+            None => run_locally().await,
         }
     }
 
@@ -264,7 +252,7 @@ impl Database {
     }
 }
 
-/// A read that a server sends to a follower of its branch, if the branch has any.
+/// A read that a server sends to a replica of its branch, if the branch has any.
 pub trait RoutedRead: Send {
     /// The response of the [`Database`] method for this request.
     type Response;
@@ -297,7 +285,7 @@ define_routed_reads! {
 impl RoutedRead for ChangesRequest {
     type Response = ChangesResponse;
 
-    /// Splits a long poll into short ones, so that a retry on another follower does not extend it.
+    /// Splits a long poll into short ones, so that a retry on another replica does not extend it.
     async fn route_read(self, database: &Database) -> Result<ChangesResponse> {
         let read_page = |request: Self| async move {
             let short_poll = Self { wait_s: request.wait_s.min(1), ..request.clone() };

@@ -18,7 +18,7 @@ pub struct RolesResponse {
     pub followers: Option<Vec<FollowerRole>>,
 }
 
-/// One follower, as of its last heartbeat.
+/// A replica that applies the branch's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct FollowerRole {
     /// Where peers reach it.

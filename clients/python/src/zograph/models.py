@@ -326,7 +326,7 @@ class RetentionInfo(Struct, frozen=True):
 
 
 class FollowerRole(Struct, frozen=True):
-    """One follower of a branch, as of its last heartbeat. `lag` is None while it loads."""
+    """A replica that applies a branch's log. `lag` is None while it loads."""
 
     address: str
     standby: bool

@@ -177,10 +177,7 @@ impl Maintenance {
         if is_exiting {
             return self.is_ready_to_exit();
         }
-        is_idle
-            && !self.committer.routes.lock().has_read_demand()
-            && pending_count == 0
-            && self.tasks.is_empty()
+        is_idle && pending_count == 0 && self.tasks.is_empty()
     }
 
     fn defers_work(&self) -> bool {

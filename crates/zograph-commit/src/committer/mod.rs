@@ -216,11 +216,6 @@ impl Committer {
         self.routes.lock().record_request(false);
     }
 
-    /// Keeps the role although no request arrives, because many processes read through its followers.
-    pub(crate) fn record_read_demand(&self) {
-        self.routes.lock().record_read_demand();
-    }
-
     pub(crate) fn wake_maintenance(&self) {
         self.maintenance_wakeup.notify_one();
     }

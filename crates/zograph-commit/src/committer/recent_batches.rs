@@ -1,7 +1,9 @@
 //! The latest durable batches, kept in memory for the processes that follow the log.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use zograph_table::{MemoryBudget, MemoryClass, Reservation};
 
 use crate::format::EncodedBatch;
@@ -15,17 +17,40 @@ const MAX_BATCH_COUNT: usize = 1024;
 /// fill the one network link that every commit needs.
 const MAX_REPLY_BYTES: usize = 1 << 20;
 
+/// The gets of intents by processes that load the branch. It is a third of S3's limit for one prefix.
+const LOADED_INTENTS_PER_S: f64 = 1800.0;
+const LOAD_BURST: Duration = Duration::from_millis(500);
+
 pub(crate) struct RecentBatches {
     batches: VecDeque<EncodedBatch>,
     byte_count: usize,
     memory: MemoryBudget,
     reservation: Reservation,
+    /// When the admitted loads would end at their average rate.
+    loads_end: Instant,
 }
 
 impl RecentBatches {
     pub(super) fn new(memory: &MemoryBudget) -> Self {
         let reservation = memory.create_reservation(MemoryClass::Committer);
-        Self { batches: VecDeque::new(), byte_count: 0, memory: memory.clone(), reservation }
+        Self {
+            batches: VecDeque::new(),
+            byte_count: 0,
+            memory: memory.clone(),
+            reservation,
+            loads_end: Instant::now(),
+        }
+    }
+
+    /// Admits a load of `intent_count` intents from the store, unless recent loads have used their rate.
+    pub(crate) fn admit_load(&mut self, intent_count: usize) -> bool {
+        let now = Instant::now();
+        let has_room = self.loads_end - now < LOAD_BURST;
+        if has_room {
+            let duration_s = (intent_count as f64 / LOADED_INTENTS_PER_S).min(1.0);
+            self.loads_end = self.loads_end.max(now) + Duration::from_secs_f64(duration_s);
+        }
+        has_room
     }
 
     /// The batches that hold the given positions, or none if the first is evicted or they are too

@@ -10,9 +10,6 @@ use crate::peer::BASE_TIMEOUT;
 /// A branch counts as contended for this long after a request from another process.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 
-/// Readers report once a second.
-const READ_DEMAND_PERIOD: Duration = Duration::from_secs(3);
-
 const WINDOW: Duration = Duration::from_millis(250);
 /// The factor per window. The peak outlasts the second that senders need to turn to the store.
 const PEAK_DECAY: f64 = 0.95;
@@ -38,7 +35,6 @@ pub(super) struct RouteMonitor {
     standby_call: Option<StandbyCall>,
     settles_at: Option<Instant>,
     last_request: Option<Instant>,
-    last_read_demand: Option<Instant>,
     window_start: Option<Instant>,
     network_count: u32,
     store_count: u32,
@@ -55,15 +51,6 @@ impl RouteMonitor {
     pub(super) fn record_request(&mut self, came_through_store: bool) {
         self.last_request = Some(Instant::now());
         *(if came_through_store { &mut self.store_count } else { &mut self.network_count }) += 1;
-    }
-
-    pub(super) fn record_read_demand(&mut self) {
-        self.last_read_demand = Some(Instant::now());
-    }
-
-    /// Whether the followers are in use, which the end of the epoch would dismiss.
-    pub(super) fn has_read_demand(&self) -> bool {
-        self.last_read_demand.is_some_and(|time| time.elapsed() < READ_DEMAND_PERIOD)
     }
 
     pub(super) fn is_contended(&self) -> bool {

@@ -2,7 +2,8 @@
 
 mod adaptive_delay;
 mod log_budget;
-mod read_quota;
+mod read_queues;
+mod replica_health;
 mod run_queue;
 
 use std::sync::Arc;
@@ -19,7 +20,8 @@ use zograph_table::TableStore;
 
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
 pub(crate) use adaptive_delay::AdaptiveDelay;
-pub(crate) use read_quota::ReadQuota;
+pub(crate) use read_queues::ReadQueues;
+pub(crate) use replica_health::{Health, ReplicaHealth};
 pub(crate) use run_queue::RunQueue;
 
 use crate::flow::{PerClass, SenderId};
@@ -65,7 +67,10 @@ pub(crate) struct Context {
     pub(crate) update_catalog: CatalogUpdater,
     pub(crate) key_generator: KeyGenerator,
     pub(crate) pools: ThreadPools,
-    pub(crate) read_quota: ReadQuota,
+    pub(crate) read_queues: Arc<ReadQueues>,
+    /// One permit for each branch whose standby this process can be.
+    pub(crate) standby_slots: tokio::sync::Semaphore,
+    pub(crate) replica_health: Mutex<ReplicaHealth>,
     /// The heavy evaluations that have just begun, and the long ones.
     pub(crate) run_queues: PerClass<[RunQueue; 2]>,
     pub(crate) log_budget: LogBudget,

@@ -20,8 +20,6 @@ const MAX_SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_PERIOD: u64 = 4;
 /// A new epoch has a new standby with an empty cache, which gets every write for this long.
 const WARM_UP_DURATION: Duration = Duration::from_secs(10);
-/// A backlog after fewer cache misses has another cause than an empty cache.
-const MIN_COLD_MISS_COUNT: u64 = 32;
 /// Per heartbeat.
 pub(super) const MAX_SAMPLE_COUNT: usize = 48;
 
@@ -36,8 +34,6 @@ struct State {
     appointments: Appointments,
     progress: ProgressMonitor,
     version: u64,
-    /// The unshared cache misses of the process at the start of the epoch.
-    first_miss_count: u64,
 }
 
 pub(crate) struct Coordinator {
@@ -57,8 +53,6 @@ impl Coordinator {
         let (version, sequence) =
             self.heads.get_latest().map_or((0, 0), |it| (it.head.state.version, it.head.sequence));
         let (epoch, has_pending_requests) = (committer.get_epoch(), committer.count_pending() > 0);
-        // Reads fill a shared cache for the committer too, so its misses there are no reason to stop them.
-        let count_misses = || self.heads.scope.context.tables.count_unshared_misses();
         let mut state = MutexGuard::map(self.state.lock(), |state| {
             state.take_if(|state| state.appointments.get_epoch_sequence() < epoch.sequence);
             state.get_or_insert_with(|| {
@@ -69,22 +63,12 @@ impl Coordinator {
                     appointments: Appointments::new(epoch.sequence, address, &roster, now),
                     progress: ProgressMonitor::new(version, now),
                     version,
-                    first_miss_count: count_misses(),
                 }
             })
         });
         state.version = version;
-        state.appointments.read_limit.record_store_latency(self.heads.get_last_read_latency(), now);
         if state.progress.record_sample((sequence, version), has_pending_requests, now) {
             state.appointments.record_demand(now);
-        }
-        if state.appointments.is_cold(now)
-            && state.progress.has_backlog(committer.count_pending())
-            && count_misses() > state.first_miss_count + MIN_COLD_MISS_COUNT
-        {
-            // Cold followers would compete with the committer for processors and the store, and
-            // congestion would lower the limit only after a takeover.
-            state.appointments.read_limit.restart_growth(now);
         }
         state
     }
@@ -96,21 +80,11 @@ impl Coordinator {
         applicant: Option<Applicant>,
     ) -> Roster {
         let now = Instant::now();
-        let State { appointments, version, .. } = &mut *self.lock_state(committer, now);
+        let State { appointments, .. } = &mut *self.lock_state(committer, now);
         if let Some(applicant) = applicant {
-            let is_reading = applicant.reads_per_s > 0;
             appointments.record_applicant(applicant, now);
-            if is_reading && appointments.has_many_readers() {
-                committer.record_read_demand();
-            }
         }
-        appointments.build_roster(*version, now)
-    }
-
-    /// Whether a process that is no follower may read `intent_count` intents now.
-    pub(crate) fn admit_load(&self, committer: &Committer, intent_count: usize) -> bool {
-        let now = Instant::now();
-        self.lock_state(committer, now).appointments.read_limit.admit_load(intent_count, now)
+        appointments.build_roster(now)
     }
 
     /// Returns the roster, and a briefing if the sender of `report` is a standby.
@@ -122,7 +96,7 @@ impl Coordinator {
         let now = Instant::now();
         let state = &mut *self.lock_state(committer, now);
         state.appointments.record_report(report, state.version, now);
-        let roster = state.appointments.build_roster(state.version, now);
+        let roster = state.appointments.build_roster(now);
         let mut standbys = roster.followers.iter().take(PeerClient::STANDBY_COUNT);
         let briefing = standbys.position(|it| it.address == report.address).map(|index| {
             let mut witnesses = state.appointments.list_witnesses(&report.address);

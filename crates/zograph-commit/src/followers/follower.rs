@@ -11,7 +11,6 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::boxed_future;
 
 use super::Followers;
-use super::load::compute_target_millicores;
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{
@@ -62,7 +61,7 @@ impl Followers {
         let _guard = RoleGuard(self.clone());
         let context = &self.scope.context;
         let (Some(address), Some(_slot)) =
-            (&context.options.address, context.read_quota.acquire_follower_slot())
+            (&context.options.address, context.standby_slots.try_acquire().ok())
         else {
             return;
         };
@@ -106,7 +105,6 @@ impl Followers {
             () = term.await_release() => true,
             () = term.watch_committer() => false,
             () = term.apply_log() => false,
-            () = self.prefetch_new_runs() => false,
             () = term.check_store() => false,
             () = term.evaluate_samples() => false,
         }
@@ -143,20 +141,15 @@ impl Term<'_> {
             let report = FollowerReport {
                 address: self.address.to_owned(),
                 version: published.map(|published| published.snapshot.version()),
-                load_millicores: followers.load.lock().get_millicores(Instant::now()),
-                target_millicores: compute_target_millicores(
-                    followers.scope.context.pools.thread_count,
-                ),
                 is_leaving,
             };
             let call = self.call_committer(PeerRequest::Heartbeat(report));
-            let (start, mut interval) = (Instant::now(), HEARTBEAT_INTERVAL);
+            let mut interval = HEARTBEAT_INTERVAL;
             // Repeating a call that is only slow loses nothing, since any answer ends the silence.
             if let Ok(Some(PeerResponse::Roster(roster, briefing))) =
                 timeout(BASE_TIMEOUT * 3, call).await
             {
                 last_answer = Instant::now();
-                followers.large_answers.lock().record_heartbeat(last_answer - start, last_answer);
                 let is_member = roster.find_follower(self.address).is_some();
                 followers.peers.record_roster(roster);
                 if !is_member {
@@ -220,7 +213,7 @@ impl Term<'_> {
         }
     }
 
-    /// Leaves the role if the threads for reads cannot reach the store, since reads would hang.
+    /// Leaves the role if the threads for reads cannot reach the store, since a takeover would fail.
     async fn check_store(&self) {
         let Followers { heads, peers, .. } = &**self.followers;
         loop {

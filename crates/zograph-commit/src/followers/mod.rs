@@ -1,22 +1,14 @@
-//! Followers: the processes that a committer appoints to apply its log and answer reads.
+//! The two standbys that the committer of a busy branch appoints to apply its log.
 //!
 //! ```text
-//! any process --ReadRoster, once a second--> committer <--Heartbeat, ReadHead, ReadBatches-- follower
-//!            \--Read--------------------------------------------------------------------> follower
+//! any writer --ReadRoster, once a second--> committer <--Heartbeat, ReadHead, ReadBatches-- standby
 //! ```
 //!
-//! The role only makes things faster. A follower answers a read exactly as it would for its own
-//! client, after a head read, so one that is stale, cut off or dismissed gives no stale answer. The
-//! first follower is the standby, whose takeover is the ordinary swap.
+//! The role only makes a takeover faster, which is the ordinary swap.
 
-mod admission;
 mod appointments;
 mod coordinator;
-mod demand;
 mod follower;
-mod large_answers;
-mod load;
-mod prefetch;
 mod progress;
 mod standby;
 
@@ -25,43 +17,34 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use coordinator::Coordinator;
-use demand::Activity;
-use large_answers::LargeAnswerLimit;
-use load::LoadMeter;
 
 use crate::context::BranchScope;
 use crate::format::{Epoch, Head, Role};
 use crate::heads::{Coalescer, HeadTracker, POLL_INTERVAL};
 use crate::log::View;
 use crate::observable::Observable;
-use crate::peer::{BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout};
+use crate::peer::{
+    Applicant, BASE_TIMEOUT, PeerClient, PeerRequest, PeerResponse, Roster, scale_timeout,
+};
 use crate::routing::Router;
 use crate::{FollowerInfo, Lane, Result};
 
-/// A process that uses the branch asks for the roster this often.
+/// A process that writes to the branch asks for the roster this often.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
-/// An older roster is neither used for reads nor inherited.
+/// An older roster is not inherited.
 pub(crate) const MAX_ROSTER_AGE: Duration = Duration::from_secs(10);
 
 /// Longer than a sender's response timeout, so that an unanswered request marks the route.
 const ROSTER_TIMEOUT: Duration = scale_timeout(375);
 
-/// One can compute while the other waits for the store.
-const LARGE_READS_PER_THREAD: usize = 2;
-
-/// The processes that work for a branch at present.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct BranchRoles {
-    /// Whether any process has the committer role.
-    pub has_committer: bool,
-    /// `None` also if the committer is reachable only through the store.
-    pub committer_address: Option<String>,
-    /// The standby first; `None` if the committer does not answer this process.
-    pub followers: Option<Vec<FollowerInfo>>,
+#[derive(Default)]
+struct Activity {
+    last_roster_request: Option<Instant>,
+    /// Set while this process has lost the store, and so is no candidate.
+    next_store_probe: Option<Instant>,
 }
 
 /// One process's part in the followers of one branch.
@@ -72,9 +55,6 @@ pub(crate) struct Followers {
     view: Arc<View>,
     router: Arc<Router>,
     pub(crate) coordinator: Coordinator,
-    pub(crate) load: Mutex<LoadMeter>,
-    pub(crate) large_answers: Mutex<LargeAnswerLimit>,
-    pub(crate) large_read_slots: Semaphore,
     activity: Mutex<Activity>,
     roster_requests: Coalescer,
     is_following: AtomicBool,
@@ -91,15 +71,6 @@ impl Followers {
         let (activity, roster_requests, is_following, followed_epoch) = Default::default();
         Arc::new(Self {
             scope: heads.scope.clone(),
-            load: Mutex::new(LoadMeter::new(heads.scope.context.tables.clone())),
-            large_answers: LargeAnswerLimit::new(
-                heads.scope.context.pools.thread_count,
-                Instant::now(),
-            )
-            .into(),
-            large_read_slots: Semaphore::new(
-                heads.scope.context.pools.thread_count * LARGE_READS_PER_THREAD,
-            ),
             coordinator: Coordinator::new(heads.clone(), peers.clone()),
             heads,
             peers,
@@ -116,10 +87,32 @@ impl Followers {
         self.is_following.load(Ordering::Relaxed)
     }
 
-    /// Whether other processes may send this one their reads. A dismissed follower still answers
-    /// those whose roster is old.
-    pub(crate) fn accepts_reads(&self) -> bool {
-        self.is_available() && self.router.role.get_committer().is_none()
+    /// Asks for the roster, if this process has not done so for [`ROSTER_INTERVAL`].
+    pub(crate) fn record_write(self: &Arc<Self>) {
+        let (now, mut activity) = (Instant::now(), self.activity.lock());
+        if self.scope.context.options.transport.is_none()
+            || activity.last_roster_request.is_some_and(|time| now - time < ROSTER_INTERVAL)
+        {
+            return;
+        }
+        activity.last_roster_request = Some(now);
+        if activity.next_store_probe.is_some_and(|time| time <= now) {
+            self.scope.runtime().spawn(self.clone().end_suspension()).detach();
+        }
+        let followers = self.clone();
+        self.scope.runtime().spawn(async move { followers.refresh_roster().await }).detach();
+    }
+
+    async fn end_suspension(self: Arc<Self>) {
+        if self.probe_store().await {
+            self.activity.lock().next_store_probe = None;
+        }
+    }
+
+    /// The standbys of the local committer, as of their last heartbeats.
+    pub(crate) fn list_successors(&self) -> Vec<FollowerInfo> {
+        let committer = self.router.role.get_committer();
+        committer.map_or(Vec::new(), |it| self.coordinator.answer_applicant(&it, None).followers)
     }
 
     fn is_available(&self) -> bool {
@@ -149,7 +142,6 @@ impl Followers {
             if head.role == (Role::Vacant { is_contended: false }) {
                 let revision = (head.epoch.sequence, u64::MAX);
                 self.peers.record_roster(Roster { revision, ..Roster::default() });
-                self.claim_role_if_throttled(head);
                 break;
             }
             if self.peers.find_roster(MAX_ROSTER_AGE).is_none_or(|it| it.followers.is_empty())
@@ -171,7 +163,7 @@ impl Followers {
 
     async fn request_roster(&self, head: &Head) -> Option<Roster> {
         let committer = self.router.role.find_committer(head.epoch).await;
-        let mut applicant = self.activity.lock().describe_applicant(self.scope.get_sender_id());
+        let mut applicant = Applicant { id: self.scope.get_sender_id(), address: None };
         if let Some(committer) = committer {
             return Some(self.coordinator.answer_applicant(&committer, Some(applicant)));
         }
@@ -179,9 +171,10 @@ impl Followers {
             return None;
         }
         let context = &self.scope.context;
-        let is_candidate =
-            self.is_available() && (self.is_following() || context.read_quota.has_follower_slot());
-        applicant.address = context.options.address.clone().filter(|_| is_candidate);
+        applicant.address = context.options.address.clone().filter(|_| {
+            self.is_available()
+                && (self.is_following() || context.standby_slots.available_permits() > 0)
+        });
         let call = self.peers.call_committer(head, PeerRequest::ReadRoster(applicant));
         match timeout(ROSTER_TIMEOUT, call).await.ok()??.ok()? {
             PeerResponse::Roster(roster, _) => Some(roster),
@@ -210,15 +203,11 @@ impl Followers {
         }
     }
 
-    pub(crate) async fn read_roles(self: &Arc<Self>) -> Result<BranchRoles> {
-        let stored = self.heads.read_head().await?;
-        let head = &stored.ok_or_else(|| self.scope.create_not_found_error())?.head;
-        let Role::Held { address, .. } = &head.role else {
-            return Ok(BranchRoles { followers: Some(Vec::new()), ..BranchRoles::default() });
-        };
-        let roster = self.request_roster(head).await;
-        let followers = roster.as_ref().map(|roster| roster.followers.clone());
-        roster.into_iter().for_each(|roster| self.adopt_roster(roster));
-        Ok(BranchRoles { has_committer: true, committer_address: address.clone(), followers })
+    /// The standbys of the committer of `head`, in order; `None` if it does not answer.
+    pub(crate) async fn read_successors(self: &Arc<Self>, head: &Head) -> Option<Vec<String>> {
+        let roster = self.request_roster(head).await?;
+        let addresses = roster.followers.iter().map(|it| it.address.clone()).collect();
+        self.adopt_roster(roster);
+        Some(addresses)
     }
 }

@@ -11,7 +11,6 @@ const WINDOW: Duration = Duration::from_secs(1);
 const PEAK_DECAY: f64 = 0.8;
 /// A branch with this many commits a second gets a standby.
 const BUSY_COMMITS_PER_S: f64 = 8.0;
-const MIN_BACKLOG_COUNT: usize = 32;
 
 pub(super) struct ProgressMonitor {
     sequence: u64,
@@ -26,11 +25,6 @@ impl ProgressMonitor {
         // Until the store has shown its speed: some accept one swap a second.
         let heartbeat = Heartbeat { peak_stall: scale_timeout(350), ..Heartbeat::default() };
         Self { sequence: 0, pending_since: None, window: (now, version), heartbeat }
-    }
-
-    /// Whether `pending_count` requests are many, and more than half a second of commits.
-    pub(super) fn has_backlog(&self, pending_count: usize) -> bool {
-        pending_count > MIN_BACKLOG_COUNT.max(self.heartbeat.commits_per_s as usize / 2)
     }
 
     /// Records the committer's newest head, and returns whether the branch is busy.

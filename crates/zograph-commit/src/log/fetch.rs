@@ -1,6 +1,7 @@
 //! Fetches checkpoints and published batches.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -185,32 +186,45 @@ impl LogReader {
         {
             return Ok(batches);
         }
-        // The caller holds the view's lock, which a successor of the committer needs.
-        if self.peers.can_reach_committer(head) {
-            let request = PeerRequest::ReadBatches { after_position, last_position };
-            // The alternative is a get per intent, by every follower at once.
-            let time_limit = self.peers.get_peer_read_timeout() * 5;
-            let call = timeout(time_limit, self.peers.call_committer(head, request));
-            let response = tokio::select! {
-                biased;
-                response = call => response.ok().flatten(),
-                () = self.heads.wait_for_epoch_end(head.epoch) => None,
-            };
-            if let Some(Ok(PeerResponse::Batches(batches))) = response
-                && let Ok(mut batches) =
-                    decode_batches(self.scope.runtime(), "peer".into(), batches, after_position)
-                        .await
-                && let Some(end) = batches.last().map(Batch::get_last_position)
-                && is_complete(&batches, after_position, end)
-            {
-                // This process may have read the last swap before the committer learned of it.
-                let remainder =
-                    self.read_range(&head.intents, end, last_position, Purpose::LatestState);
-                batches.extend(remainder.await?);
-                return Ok(batches);
-            }
+        let read_store = |position| {
+            self.read_range(&head.intents, position, last_position, Purpose::LatestState)
+        };
+        if !self.peers.can_reach_committer(head) {
+            return read_store(after_position).await;
         }
-        self.read_range(&head.intents, after_position, last_position, Purpose::LatestState).await
+        let mut call = pin!(self.request_batches(head, after_position));
+        let response = tokio::select! {
+            biased;
+            response = timeout(self.peers.get_peer_read_timeout(), &mut call) => response,
+            // The caller holds the view's lock, which a successor of the committer needs.
+            () = self.heads.wait_for_epoch_end(head.epoch) => Ok(None),
+        };
+        let mut batches = match response {
+            Ok(batches) => batches.unwrap_or_default(),
+            // No read waits for a silent committer, but a slow one may still be faster than the store.
+            Err(_) => tokio::select! {
+                biased;
+                Some(batches) = call => batches,
+                result = read_store(after_position) => return result,
+            },
+        };
+        // This process may have read the last swap before the committer learned of it.
+        let end = batches.last().map_or(after_position, Batch::get_last_position);
+        batches.extend(read_store(end).await?);
+        Ok(batches)
+    }
+
+    /// Asks the committer of `head` for consecutive batches from `after_position` on.
+    async fn request_batches(&self, head: &Head, after_position: u64) -> Option<Vec<Batch>> {
+        let request =
+            PeerRequest::ReadBatches { after_position, last_position: head.state.position };
+        let response = self.peers.call_committer(head, request).await?.ok()?;
+        let PeerResponse::Batches(batches) = response else { return None };
+        let batches = decode_batches(self.scope.runtime(), "peer".into(), batches, after_position)
+            .await
+            .ok()?;
+        is_complete(&batches, after_position, batches.last()?.get_last_position())
+            .then_some(batches)
     }
 
     async fn decode_intent(

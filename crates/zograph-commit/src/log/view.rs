@@ -110,6 +110,10 @@ impl View {
         self.current.borrow().published.clone()
     }
 
+    pub(crate) fn get_version(&self) -> Option<u64> {
+        self.current.borrow().published.as_ref().map(|published| published.snapshot.version())
+    }
+
     /// The snapshot of `version`, if the view can answer for it without a request.
     pub(crate) fn find_snapshot(&self, version: u64) -> Option<Snapshot> {
         self.current.borrow().get_trusted(&self.heads.guard)?.snapshot.rewind(version)
@@ -224,16 +228,11 @@ impl View {
         let after_position = if is_continued { position } else { checkpoint_position };
         let (last_position, intent_count) =
             (head.state.position, head.intents.count_after(after_position));
-        let is_follower = || {
-            let address = self.scope.context.options.address.as_deref().unwrap_or_default();
-            self.peers
-                .find_roster(Duration::MAX)
-                .is_some_and(|it| it.find_follower(address).is_some())
-        };
+        let is_replica = || self.scope.rank_replicas().iter().any(|peer| peer.is_local());
         (intent_count > MAX_FREE_INTENT_COUNT
             && self.peers.has_remote_committer(head)
             && !self.log.is_urgent.load(Ordering::Relaxed)
-            && !is_follower())
+            && !is_replica())
         .then_some(PeerRequest::AdmitLoad { after_position, last_position, intent_count })
     }
 

@@ -22,6 +22,9 @@ const MIN_PEER_READ_TIMEOUT: Duration = Duration::from_millis(100);
 /// The median get can date from a stall that has ended.
 const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// More replicas each read the head less often, so that together they stay within the store's limit.
+const MAX_FULL_RATE_REPLICA_COUNT: usize = 4;
+
 pub(crate) struct PeerClient {
     pub(super) scope: BranchScope,
     pub(super) heads: Arc<HeadTracker>,
@@ -29,6 +32,8 @@ pub(crate) struct PeerClient {
     /// The newest roster, and when it arrived.
     roster: Mutex<Option<(Arc<Roster>, Instant)>>,
     pub(super) subscription: Mutex<Option<Subscription>>,
+    /// When this process last began a read as a replica, and the number of replicas then.
+    last_replica_read: Mutex<Option<(Instant, usize)>>,
     head_reads: Coalescer,
     pub(super) store_check: StoreCheck,
     pub(super) this: Weak<Self>,
@@ -36,11 +41,22 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (roster, subscription, head_reads)) = (heads.scope.clone(), Default::default());
+        let (scope, (roster, subscription, last_replica_read, head_reads)) =
+            (heads.scope.clone(), Default::default());
         let committer = CommitterMonitor::new(scope.clone());
         Arc::new_cyclic(|this| {
             let (this, store_check) = (this.clone(), StoreCheck::default());
-            Self { scope, heads, committer, roster, subscription, head_reads, store_check, this }
+            Self {
+                scope,
+                heads,
+                committer,
+                roster,
+                subscription,
+                last_replica_read,
+                head_reads,
+                store_check,
+                this,
+            }
         })
     }
 
@@ -100,6 +116,10 @@ impl PeerClient {
         }
     }
 
+    pub(crate) fn record_replica_read(&self, replica_count: usize) {
+        *self.last_replica_read.lock() = Some((Instant::now(), replica_count));
+    }
+
     /// Whether this process can call the committer that `head` names at all.
     pub(crate) fn has_route(&self, head: &Head) -> bool {
         self.scope.context.options.transport.is_some()
@@ -144,7 +164,21 @@ impl PeerClient {
 
     /// Like [`HeadTracker::read_head`], but through the committer if there is
     /// one, because hundreds of servers reading one key would exceed the store's request limit.
+    /// Replicas are few, so they read the store, and the committer's failure does not delay them.
     pub(crate) async fn read_shared_head(self: &Arc<Self>) -> Result<Option<Arc<StoredHead>>> {
+        let replica_read = self.last_replica_read.lock().filter(|it| it.0.elapsed() < PING_TIMEOUT);
+        match replica_read.map(|(_, count)| count.div_ceil(MAX_FULL_RATE_REPLICA_COUNT)) {
+            Some(1) => return self.heads.read_head().await,
+            Some(factor) => {
+                let (heads, spacing) = (self.heads.clone(), self.heads.get_read_spacing());
+                let read = async move || heads.read_head().await.map(drop);
+                self.head_reads
+                    .refresh(self.scope.runtime(), spacing * factor as u32, read)
+                    .await?;
+                return self.heads.get_known_head();
+            }
+            None => {}
+        }
         let known = self.heads.get_latest().filter(|stored| self.can_reach_committer(&stored.head));
         let Some(known) = known else { return self.heads.read_head().await };
         let create_read = || self.clone().fetch_head_from_committer(known);

@@ -56,8 +56,6 @@ pub(crate) enum Observer {
     /// One of many processes that call the committer. Each delays its verdict by its own `stagger`.
     /// One that receives heartbeats is a standby.
     Sender { stagger: Duration },
-    /// A process that sends reads to a follower.
-    Reader,
 }
 
 /// What a committer reports about its sequencer and its publisher.
@@ -261,10 +259,9 @@ impl FailureDetector {
     }
 
     pub(crate) fn get_health(&self, now: Instant) -> Health {
-        let has_failed = match (self.observer, &self.watch) {
-            (Observer::Reader, _) => self.is_route_failing(now),
-            (_, None) => false,
-            (_, Some(watch)) => {
+        let has_failed = match &self.watch {
+            None => false,
+            Some(watch) => {
                 self.is_cut_off(watch, now)
                     || self.get_failure_time(watch, now).is_some_and(|time| time <= watch.last_read)
             }
@@ -283,8 +280,7 @@ impl FailureDetector {
         if self.is_refused || self.has_reported_stall() {
             return Some(now);
         }
-        let timeout =
-            if self.is_standby() { BASE_TIMEOUT / 2 } else { self.get_response_timeout() };
+        let timeout = if self.is_standby() { BASE_TIMEOUT / 2 } else { RESPONSE_TIMEOUT };
         self.unanswered_since.map(|start| start + timeout)
     }
 
@@ -355,14 +351,7 @@ impl FailureDetector {
 
     /// Whether the peer has answered no call for longer than this observer waits.
     pub(crate) fn is_silent(&self, now: Instant) -> bool {
-        self.get_silence(now) > self.get_response_timeout()
-    }
-
-    fn get_response_timeout(&self) -> Duration {
-        match self.observer {
-            Observer::Reader if self.has_responded => RESPONSE_TIMEOUT / 2,
-            Observer::Reader | Observer::Sender { .. } => RESPONSE_TIMEOUT,
-        }
+        self.get_silence(now) > RESPONSE_TIMEOUT
     }
 
     fn get_peak_ping_latency(&self, now: Instant) -> Duration {
@@ -416,7 +405,7 @@ impl FailureDetector {
         match self.observer {
             _ if self.has_reported_stall() => Some(deadline),
             Observer::Sender { stagger } if watch.head.has_late_request => Some(deadline + stagger),
-            Observer::Sender { .. } | Observer::Reader => None,
+            Observer::Sender { .. } => None,
         }
     }
 

@@ -15,10 +15,9 @@ use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
 pub(crate) use detector::{
-    BASE_TIMEOUT, Event, FailureDetector, HeadSample, Health, Heartbeat, Observer, WATCH_DELAY,
-    scale_timeout,
+    BASE_TIMEOUT, Event, FailureDetector, HeadSample, Health, Heartbeat, WATCH_DELAY, scale_timeout,
 };
-pub(crate) use roster::{Applicant, FollowerReport, ReadRate, Roster, StandbyBriefing};
+pub(crate) use roster::{Applicant, FollowerReport, Roster, StandbyBriefing};
 pub(crate) use standby_client::SUBSCRIPTION_DURATION;
 
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
@@ -79,15 +78,6 @@ pub(crate) enum PeerRequest {
     PingStandby,
     /// Asks the committer for its last resumption, at the start of its next swap with records.
     AwaitResumption,
-    /// Asks a follower to run a read that starts after this request arrives.
-    Read {
-        affinity: u64,
-        may_be_long: bool,
-        /// Whether the call is in the lane for large answers.
-        is_large: bool,
-        payload: Bytes,
-    },
-    PingFollower,
     /// Asks the committer for a fork point at the published `min_position`, or after it.
     CreateForkPoint {
         min_position: u64,
@@ -120,27 +110,8 @@ pub(crate) enum PeerResponse {
     Watching {
         is_committer_responsive: bool,
     },
-    Read {
-        answer: ReadAnswer,
-        /// Whether the key's reads should be spread over more followers.
-        is_hot: bool,
-        /// The follower hears of a new limit sooner than the sender does.
-        limit: ReadRate,
-        times: zograph_store::RequestTimes,
-    },
-    NotFollower,
     Busy,
     ForkPoint(Arc<ForkPoint>),
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum ReadAnswer {
-    Answered(Result<Bytes>),
-    /// The answer needs the lane for large ones, or is too large even for that.
-    TooLarge,
-    /// The cause is the follower's state, so another process may succeed.
-    Fault,
-    Overloaded,
 }
 
 impl Event {
@@ -148,8 +119,7 @@ impl Event {
     pub(crate) fn from_response(response: &Result<PeerResponse, TransportError>) -> Option<Self> {
         match response {
             Err(TransportError::Failed) => None,
-            Err(TransportError::Refused)
-            | Ok(PeerResponse::NotCommitter | PeerResponse::NotFollower) => Some(Self::Refusal),
+            Err(TransportError::Refused) | Ok(PeerResponse::NotCommitter) => Some(Self::Refusal),
             Ok(_) => Some(Self::Response),
         }
     }

@@ -1,4 +1,4 @@
-//! The list of a branch's followers. The committer owns it, and no stored object holds it.
+//! The list of a branch's standbys. The committer owns it, and no stored object holds it.
 
 use serde::{Deserialize, Serialize};
 
@@ -10,19 +10,8 @@ use crate::flow::SenderId;
 pub(crate) struct Roster {
     /// The sequence of the committer's epoch, and a count within it. A later roster has a higher one.
     pub(crate) revision: (u64, u64),
-    /// The latest version of the branch.
-    pub(crate) version: u64,
-    /// The reads that all processes receive, including those that they refuse.
-    pub(crate) reads_per_s: u64,
-    /// The processes that use the branch.
-    pub(crate) sender_count: u32,
-    /// The reads that all processes together may admit.
-    pub(crate) max_reads_per_s: f64,
     pub(crate) followers: Vec<FollowerInfo>,
 }
-
-/// The `revision` and the `max_reads_per_s` of a roster.
-pub(crate) type ReadRate = ((u64, u64), f64);
 
 /// How a process that asks for the roster describes itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,12 +19,6 @@ pub(crate) struct Applicant {
     pub(crate) id: SenderId,
     /// Present if it can become a follower.
     pub(crate) address: Option<String>,
-    /// At least 1 if it has read the branch recently.
-    pub(crate) reads_per_s: u32,
-    /// Its short reads that wait for a follower.
-    pub(crate) pending_read_count: u32,
-    /// The time of the call on a monotonic clock of the process, in microseconds.
-    pub(crate) send_time_us: i64,
 }
 
 /// What a follower tells the committer when it asks for a heartbeat.
@@ -44,9 +27,6 @@ pub(crate) struct FollowerReport {
     pub(crate) address: String,
     /// The version that it has applied; `None` while it loads.
     pub(crate) version: Option<u64>,
-    pub(crate) load_millicores: u32,
-    /// The load that leaves it room for bursts.
-    pub(crate) target_millicores: u32,
     /// Gives up the role.
     pub(crate) is_leaving: bool,
 }

@@ -50,7 +50,7 @@ impl Reader {
         Ok(())
     }
 
-    pub(super) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
+    pub(crate) fn find_cached_snapshot(&self, version: u64) -> Option<Snapshot> {
         self.heads.check_head_integrity().ok()?;
         let history = &self.scope.context.history;
         self.view

@@ -1,21 +1,15 @@
-//! Reads: resolves a version to a snapshot, or has another process answer.
+//! Reads: resolves a version to a snapshot.
 
-mod affinity;
 mod commits;
 mod exact;
-mod forwarded;
-mod forwarder;
 mod history;
 
 use std::sync::Arc;
 
 pub use commits::Commit;
 use exact::SharedReplay;
-use forwarder::Forwarder;
-pub use forwarder::ReadRoute;
 
 use crate::context::BranchScope;
-use crate::followers::Followers;
 use crate::heads::HeadTracker;
 use crate::log::{LogReader, View};
 use crate::peer::PeerClient;
@@ -26,8 +20,6 @@ pub(crate) struct Reader {
     peers: Arc<PeerClient>,
     log: Arc<LogReader>,
     view: Arc<View>,
-    followers: Arc<Followers>,
-    forwarder: Forwarder,
     /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
     history_lock: tokio::sync::Mutex<()>,
     exact_replay: SharedReplay,
@@ -39,20 +31,8 @@ impl Reader {
         peers: Arc<PeerClient>,
         log: Arc<LogReader>,
         view: Arc<View>,
-        followers: Arc<Followers>,
     ) -> Arc<Self> {
-        let (scope, (forwarder, history_lock, exact_replay)) =
-            (heads.scope.clone(), Default::default());
-        Arc::new(Self {
-            scope,
-            heads,
-            peers,
-            log,
-            view,
-            followers,
-            forwarder,
-            history_lock,
-            exact_replay,
-        })
+        let (scope, (history_lock, exact_replay)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, view, history_lock, exact_replay })
     }
 }

@@ -1,4 +1,4 @@
-//! Reads through followers, and takeovers by the standby.
+//! Reads through replicas.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,12 +18,19 @@ use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_incr
 /// It starts to read when the others have the roles, and never writes again.
 const READER: usize = 11;
 
+thread_local! {
+    /// The reads of `stalled` and `throttled` that replicas have begun.
+    static FAILED_READ_COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+}
+
 /// Payloads are a key, with an optional `@VERSION`. A read of `stalled` never ends, and one of
 /// `throttled` finds the follower's memory in use.
 pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     async move {
         let text = String::from_utf8_lossy(&payload);
         let (key, version) = text.split_once('@').unwrap_or((&text, ""));
+        FAILED_READ_COUNT
+            .set(FAILED_READ_COUNT.get() + u32::from(matches!(key, "stalled" | "throttled")));
         match key {
             "stalled" => return std::future::pending().await,
             "throttled" => return Err(zograph_commit::Error::new(ErrorCode::Throttled, "full")),
@@ -41,6 +48,7 @@ async fn start_cluster(seed: u64) -> Result<Cluster> {
     let cluster =
         Cluster::start(seed, Profile::S3, READER + 1, true, NodeOptions::default()).await?;
     (0..=READER).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.join_members().await;
     cluster.get_main(READER)?.write(create_write("first", "add k0")).await?;
     Ok(cluster)
 }
@@ -51,6 +59,7 @@ async fn start_cluster_with_pure_reader(seed: u64) -> Result<Cluster> {
     let cluster = Cluster::start(seed, Profile::S3, READER + 1, true, options.clone()).await?;
     cluster.restart_without_address(READER, options);
     (0..READER).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.join_members().await;
     cluster.get_main(READER)?.write(create_write("first", "add k0")).await?;
     Ok(cluster)
 }
@@ -73,7 +82,7 @@ fn get_count(cluster: &Cluster, index: usize, counter: Counter) -> u64 {
     cluster.get_node(index).get_statistics().get_count(counter)
 }
 
-/// Runs `scenario` once the branch has a standby and a follower for reads, while `writers` commit
+/// Runs `scenario` once the branch has its successors, while `writers` commit
 /// 200 times a second.
 async fn run_under_load<T>(
     cluster: &Cluster,
@@ -86,7 +95,7 @@ async fn run_under_load<T>(
             let route = ReadRoute::default();
             cluster.get_main(1)?.forward_read(route, || Some("k0".into())).await;
         }
-        assert_eq!(list_followers(cluster).await?.len(), 2);
+        assert!(list_followers(cluster).await?.len() >= 2);
         scenario.await
     };
     tokio::select! {
@@ -134,9 +143,14 @@ async fn check_reads_after_writes(cluster: &Cluster, read_count: u64) -> Result<
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_quiet_branch_has_no_follower_and_a_busy_one_loses_them_when_it_is_idle() -> Result<()> {
+async fn a_quiet_branch_has_one_replica_and_a_busy_one_loses_its_followers_when_it_is_idle()
+-> Result<()> {
     let cluster = start_cluster(7).await?;
-    assert_eq!(forward_read(&cluster.get_main(READER)?, "k0", 0).await?, None);
+    for index in 0..=READER {
+        forward_read(&cluster.get_main(index)?, "k0", index as u64).await?;
+    }
+    let counts = (0..=READER).map(|index| get_count(&cluster, index, Counter::FollowerReads));
+    assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [READER as u64]);
     run_increments(&cluster, 0..READER, 2.0, 20, 1).await?;
     assert_eq!(cluster.sum_counter(Counter::Appointments), 0);
 
@@ -145,7 +159,9 @@ async fn a_quiet_branch_has_no_follower_and_a_busy_one_loses_them_when_it_is_idl
     let [first, second] = &followers[..] else { panic!("{followers:?}") };
     assert!(matches!(first, FollowerInfo { is_standby: true, lag: Some(..20), .. }));
     assert!(matches!(second, FollowerInfo { is_standby: false, lag: Some(..20), .. }));
-    sleep(Duration::from_secs(10)).await;
+    measure_reads(&cluster.get_main(READER)?, 1).await?;
+    assert_eq!(list_followers(&cluster).await?.iter().filter(|it| it.serves_reads).count(), 2);
+    sleep(Duration::from_secs(9)).await;
     cluster.take_request_counts();
     sleep(Duration::from_secs(60)).await;
     assert!(cluster.take_request_counts().is_empty());
@@ -260,7 +276,7 @@ async fn a_reader_that_is_no_follower_forwards_every_read_through_failed_committ
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_moves_on_from_a_follower_that_is_cut_off() -> Result<()> {
+async fn a_read_moves_on_from_a_replica_that_is_cut_off() -> Result<()> {
     for (from_store, from_peers) in [(true, true), (false, true), (true, false)] {
         let cluster = start_cluster(7).await?;
         let reader = cluster.get_main(READER)?;
@@ -273,10 +289,8 @@ async fn a_read_moves_on_from_a_follower_that_is_cut_off() -> Result<()> {
                 check_reads_after_writes(&cluster, 30)
             )?;
             assert!(max_latency < Duration::from_millis(550), "{max_latency:?}");
-            let followers = list_followers(&cluster).await?;
-            assert!(
-                followers.len() == 2 && followers.iter().all(|it| it.address != follower.address)
-            );
+            let (_, later_latency) = measure_reads(&reader, 2).await?;
+            assert!(later_latency < Duration::from_millis(200), "{later_latency:?}");
             assert_eq!(cluster.sum_counter(Counter::FailedForwards), 0);
             assert_eq!(get_count(&cluster, 0, Counter::LostEpochs), 0);
             Ok(())
@@ -329,14 +343,16 @@ async fn a_reader_that_is_cut_off_reads_locally_until_its_route_returns() -> Res
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_that_no_follower_answers_runs_locally_and_an_excess_is_refused() -> Result<()> {
+async fn a_slow_read_is_not_repeated_and_an_excess_is_refused_after_two_replicas() -> Result<()> {
     let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
     let scenario = async {
-        assert_eq!(forward_read(&reader, "stalled", 0).await?, None);
-        assert_eq!(cluster.sum_counter(Counter::FailedForwards), 1);
+        let timeout = forward_read(&reader, "stalled", 0).await.map_err(|error| error.code);
+        assert_eq!(timeout, Err(ErrorCode::Unavailable));
+        assert_eq!(FAILED_READ_COUNT.take(), 1);
         let refusal = forward_read(&reader, "throttled", 0).await.map_err(|error| error.code);
         assert_eq!(refusal, Err(ErrorCode::Throttled));
+        assert_eq!(FAILED_READ_COUNT.take(), 2);
         assert_eq!(get_count(&cluster, READER, Counter::StateLoads), 0);
         assert_eq!(get_count(&cluster, 0, Counter::FollowerReads), 0);
         Ok(())
@@ -378,7 +394,7 @@ async fn followers_answer_for_any_version() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_hot_key_is_spread_over_a_growing_set_of_followers() -> Result<()> {
+async fn one_hot_key_is_spread_over_a_growing_set_of_replicas() -> Result<()> {
     let cluster = start_cluster(7).await?;
     let reader = cluster.get_main(READER)?;
     // On the paused clock a read costs only its overhead, so it takes many to load a follower.
@@ -431,45 +447,44 @@ async fn a_reader_stops_waiting_if_the_committer_and_all_followers_fail() -> Res
     Ok(())
 }
 
-/// The branch gets no commits, so only reads keep its committer and its followers.
 #[tokio::test(start_paused = true)]
-async fn a_follower_without_the_store_leaves_an_unwritten_branch_until_its_route_returns()
+async fn a_replica_without_the_store_gets_no_reads_of_an_unwritten_branch_until_its_route_returns()
 -> Result<()> {
-    let cluster = start_cluster(7).await?;
-    run_under_load(&cluster, 0..READER, async { Ok(()) }).await?;
-    let follower = list_followers(&cluster).await?.swap_remove(1);
-    // Few candidates remain, and the follower asks for the roster most often.
-    let readers = [get_index(&follower), 0, READER - 2, READER - 1, READER];
-    let send_reads = try_join_all(readers.map(async |index| {
-        for _ in 0..1000 {
-            let branch = cluster.get_main(index)?;
-            let read = async move { forward_read(&branch, "k0", 0).await };
-            cluster.runtime().spawn(read).detach();
-            sleep(Duration::from_millis(100)).await;
-        }
-        Ok::<_, zograph_commit::Error>(())
-    }));
-    let is_follower = async || {
-        let followers = cluster.get_main(0)?.read_roles().await?.followers.unwrap_or_default();
-        Ok::<_, zograph_commit::Error>(followers.iter().any(|it| it.address == follower.address))
-    };
-    let scenario = async {
-        sleep(Duration::from_secs(3)).await;
-        assert!(is_follower().await?);
-        cluster.disconnect(get_index(&follower), true, false);
-        sleep(Duration::from_secs(3)).await;
-        for _ in 0..60 {
-            assert!(!is_follower().await?);
-            sleep(Duration::from_millis(500)).await;
-        }
-        // Every other candidate loses the store in turn.
-        cluster.reconnect(get_index(&follower));
-        (1..=READER)
-            .filter(|&index| index != get_index(&follower))
-            .for_each(|index| cluster.disconnect(index, true, false));
-        sleep(Duration::from_secs(30)).await;
-        assert!(is_follower().await?);
+    let cluster = start_cluster_with_pure_reader(7).await?;
+    let reader = cluster.get_main(READER)?;
+    measure_reads(&reader, 5).await?;
+    let count_answers = |index| get_count(&cluster, index, Counter::FollowerReads);
+    let replica = (0..READER).max_by_key(|&index| count_answers(index)).unwrap();
+    cluster.disconnect(replica, true, false);
+    for (duration_s, limit_ms) in [(3, 550), (30, 200)] {
+        let (share, max_latency) = measure_reads(&reader, duration_s).await?;
+        assert!(share == 1.0 && max_latency.as_millis() < limit_ms, "{share}, {max_latency:?}");
+    }
+    cluster.reconnect(replica);
+    let answer_count = count_answers(replica);
+    measure_reads(&reader, 30).await?;
+    assert!(count_answers(replica) > answer_count);
+
+    (0..READER).for_each(|index| cluster.disconnect(index, true, false));
+    let (share, max_latency) = measure_reads(&reader, 5).await?;
+    assert!(share == 0.0 && max_latency < Duration::from_secs(3), "{share}, {max_latency:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_store_moves_no_read_to_a_colder_process() -> Result<()> {
+    let cluster = start_cluster_with_pure_reader(7).await?;
+    let reader = cluster.get_main(READER)?;
+    let delay_gets = |delay| (0..=READER).for_each(|index| cluster.delay_head_gets(index, delay));
+    let outage = async {
+        delay_gets(Duration::from_secs(3));
+        sleep(Duration::from_secs(6)).await;
+        delay_gets(Duration::ZERO);
         Ok(())
     };
-    tokio::try_join!(send_reads, scenario).map(drop)
+    measure_reads(&reader, 2).await?;
+    let ((share, _), ()) = tokio::try_join!(measure_reads(&reader, 10), outage)?;
+    let is_used = |index: &usize| get_count(&cluster, *index, Counter::FollowerReads) > 0;
+    assert!(share == 1.0 && (0..READER).filter(is_used).count() <= 2, "{share}");
+    Ok(())
 }

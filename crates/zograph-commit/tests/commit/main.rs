@@ -2,7 +2,7 @@
 
 mod cluster;
 mod cold_cache;
-mod cold_follower;
+mod cold_replica;
 mod fork_points;
 mod forwarding;
 mod heavy_writes;

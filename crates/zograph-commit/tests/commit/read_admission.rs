@@ -20,6 +20,7 @@ async fn start_cluster(server_count: usize) -> Result<Cluster> {
 async fn start_cluster_with(server_count: usize, options: NodeOptions) -> Result<Cluster> {
     let cluster = Cluster::start(7, Profile::S3, server_count, true, options).await?;
     (0..server_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.join_members().await;
     cluster.get_main(0)?.write(create_write("first", "fill large 1 120000")).await?;
     sleep(Duration::from_secs(10)).await;
     Ok(cluster)
@@ -108,29 +109,9 @@ async fn a_burst_through_one_of_many_senders_is_not_refused() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn readers_of_an_idle_branch_start_a_committer_only_if_the_store_throttles_them() -> Result<()>
-{
-    check_claim_by_readers(start_cluster(40).await?).await
-}
-
-#[tokio::test(start_paused = true)]
-async fn readers_start_a_committer_in_a_restored_database_too() -> Result<()> {
-    let source = start_cluster(1).await?;
-    let copy = Cluster::start_on_empty_store(8, Profile::S3, 40, true, NodeOptions::default());
-    zograph_maintenance::back_up_database(
-        &source.get_node(0),
-        copy.get_node(0).store().clone(),
-        Default::default(),
-    )
-    .await?;
-    (0..40).for_each(|index| copy.get_node(index).set_read_handler(answer_read));
-    copy.get_main(0)?.write(create_write("second", "add k0")).await?;
-    sleep(Duration::from_secs(10)).await;
-    check_claim_by_readers(copy).await
-}
-
-async fn check_claim_by_readers(cluster: Cluster) -> Result<()> {
+async fn many_readers_of_an_idle_branch_share_their_gets_and_start_no_committer() -> Result<()> {
     const SERVER_COUNT: usize = 40;
+    let cluster = start_cluster(SERVER_COUNT).await?;
     cluster.take_request_counts();
     offer_steady_reads(&cluster, SERVER_COUNT, 2000, 3).await;
     assert_eq!(Vec::from_iter(cluster.take_request_counts().into_keys()), ["get"]);
@@ -151,10 +132,7 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
     reader.get_snapshot(None).await?;
     let read = async {
         sleep(Duration::from_secs(3)).await;
-        let forward = || reader.forward_read(ReadRoute::default(), || Some("k0".into()));
-        assert!(forward().await.is_none());
-        assert!(reader.run_unless_busy(answer_read(node.clone(), "k0".into())).await.is_none());
-        forward().await.transpose()
+        reader.forward_read(ReadRoute::default(), || Some("k0".into())).await.transpose()
     };
     let (commits, answer) = tokio::join!(run_increments(&cluster, 0..8, 200.0, 800, 1), read);
     commits?;
@@ -209,9 +187,9 @@ async fn check_pacing_of_loads(has_takeover: bool) -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() -> Result<()> {
+async fn a_replica_sends_an_answer_that_is_unexpectedly_large() -> Result<()> {
     let cluster = start_cluster(9).await?;
-    // The committer is never a follower, so it forwards every read.
+    // The committer of a busy branch forwards every read.
     cluster.get_main(0)?.write(create_write("huge", "fill huge 1 9000000")).await?;
     let read = async {
         sleep(Duration::from_secs(3)).await;
@@ -226,9 +204,8 @@ async fn a_follower_answers_with_more_than_the_lane_of_small_answers_allows() ->
     Ok(())
 }
 
-/// Each sender reports when a read arrives, so that read must not look like a backlog.
 #[tokio::test(start_paused = true)]
-async fn the_limit_recovers_although_each_sender_has_few_reads() -> Result<()> {
+async fn reads_recover_from_a_congested_network_although_each_sender_has_few_reads() -> Result<()> {
     const SERVER_COUNT: usize = 400;
     let cluster = start_cluster_with(SERVER_COUNT, NodeOptions::default()).await?;
     let congest_network = async {
@@ -243,15 +220,13 @@ async fn the_limit_recovers_although_each_sender_has_few_reads() -> Result<()> {
         congest_network,
     );
     commits?;
-    // Below 2,666 reads a second, one pending read for each sender would count as a backlog.
-    assert!(answer_counts.iter().any(|&count| count < 2600), "{answer_counts:?}");
     assert_eq!(answer_counts.last(), Some(&4000), "{answer_counts:?}");
     Ok(())
 }
 
 /// The old servers are cut off, and the new ones have only seen the head of the old committer.
 #[tokio::test(start_paused = true)]
-async fn new_servers_under_reads_wait_for_followers_instead_of_loading_the_branch() -> Result<()> {
+async fn new_servers_under_reads_use_the_replicas_instead_of_loading_the_branch() -> Result<()> {
     const OLD_COUNT: usize = 4;
     const SERVER_COUNT: usize = 100;
     let cluster = start_cluster(SERVER_COUNT).await?;

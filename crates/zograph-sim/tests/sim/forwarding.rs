@@ -29,7 +29,7 @@ enum Fault {
     StoreCutoff,
 }
 
-/// The committer, the standby and the follower for reads.
+/// The committer, and its two successors, which also answer reads.
 type Roles = [usize; 3];
 
 /// Reads through each of `servers` in turn, and returns the highest latency.
@@ -67,7 +67,7 @@ async fn read_roles(session: &Session, server: usize) -> Roles {
     let roles = roles.await.unwrap().unwrap();
     let followers = roles.followers.into_iter().flatten().map(|follower| follower.address);
     let addresses = roles.committer_address.into_iter().chain(followers);
-    Vec::from_iter(addresses.map(|address| address.parse().unwrap())).try_into().unwrap()
+    Vec::from_iter(addresses.take(3).map(|address| address.parse().unwrap())).try_into().unwrap()
 }
 
 /// Runs traffic until the roles have settled, and the timeouts of a new epoch have decayed.
@@ -288,7 +288,6 @@ fn a_read_is_answered_within_seconds_although_nobody_replaces_the_committer_and_
             join_all(roles.map(|index| inject_fault(&session, index, fault))).await;
             let reader = (0..SERVER_COUNT).find(|index| !roles.contains(index)).unwrap();
             timeout(Duration::from_secs(5), offer_reads(&session, &[reader], 8)).await.unwrap();
-            assert!(session.cluster.sum_counter(Counter::FailedForwards) > 0);
             heal_servers(&session, &roles, fault);
         });
     }

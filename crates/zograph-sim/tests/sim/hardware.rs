@@ -64,7 +64,7 @@ async fn time_call(cluster: &Cluster, receiver: usize) -> (Option<TransportError
         let (transport, start) =
             (database.node().options().transport.clone().unwrap(), Instant::now());
         let response =
-            transport.call_in_lane(&receiver.to_string(), Lane::LargeReads, Bytes::new()).await;
+            transport.call_in_lane(&receiver.to_string(), Lane::Heartbeats, Bytes::new()).await;
         (response.err(), start.elapsed().as_millis())
     });
     call.await.unwrap()

@@ -59,7 +59,12 @@ impl DamagingTransport {
         }
         self.has_damaged.get_or_init(|| ());
         if self.recomputes_checksums {
-            self.fuzzer.mutate_envelope(&message)
+            let mut damaged = self.fuzzer.mutate_envelope(&message).to_vec();
+            if message.starts_with(b"ZOCL") {
+                // The checksum of a service's message is big-endian.
+                damaged.last_chunk_mut::<8>().unwrap().reverse();
+            }
+            damaged.into()
         } else {
             self.fuzzer.mutate(&message).into()
         }
@@ -129,6 +134,9 @@ fn fuzz_forwarding_and_resignation(case_count: u64, recomputes_checksums: bool) 
     run_cases(case_count, async |fuzzer| {
         let (transport, peers) =
             DamagingTransport::connect_peers(fuzzer, recomputes_checksums, 3).await;
+        for peer in &peers {
+            peer.node().join_cluster(None).await;
+        }
         // The row starts with the size 1.
         list_writes()[0].send(&peers[0]).await.unwrap();
         let (sent_size, acknowledged_size) = (Cell::new(1), Cell::new(1));

@@ -1,4 +1,4 @@
-//! Reads after a takeover, which moves them to a follower with an empty cache.
+//! Reads after a takeover, which moves some of them to a replica with an empty cache.
 
 use std::time::Duration;
 
@@ -59,6 +59,7 @@ async fn check_read_latency(has_failover: bool) -> Result<()> {
     let options = NodeOptions::default();
     let cluster = Cluster::start(7, Profile::S3, SERVER_COUNT, true, options).await?;
     (0..SERVER_COUNT).for_each(|index| cluster.get_node(index).set_read_handler(read_random_rows));
+    cluster.join_members().await;
     for group in 0..GROUP_COUNT {
         // Each row takes a block.
         let payload = format!("fill {group}/ {GROUP_ROW_COUNT} 65536");
@@ -79,12 +80,11 @@ async fn check_read_latency(has_failover: bool) -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn reads_through_warm_followers_are_fast() {
+async fn reads_through_warm_replicas_are_fast() {
     check_read_latency(false).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reads are late or refused")]
 async fn loss_of_the_committer_does_not_delay_reads() {
     check_read_latency(true).await.unwrap();
 }

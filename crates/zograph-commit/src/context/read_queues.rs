@@ -1,0 +1,124 @@
+//! Bounds the reads that this process runs as a replica, over all its branches.
+//!
+//! The machine may also run the committer, or the senders of its writes. So the bounds fall while
+//! threads wait for a processor.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use zograph_store::{QueueLimits, WorkPermit, WorkQueue};
+
+use crate::ThreadPools;
+
+/// A read mostly waits for its head, so a thread needs about this many to be busy.
+const READS_PER_THREAD: usize = 192;
+const MAX_LONG_POLL_COUNT: usize = 4096;
+const MAX_WAITING_COUNT: usize = 4096;
+/// A queue refuses reads while its oldest has waited this long, or four times that for large ones.
+const MAX_DELAY: Duration = Duration::from_millis(250);
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// The processors are contended if most samples have waited longer.
+const MAX_SCHEDULING_DELAY: Duration = Duration::from_micros(900);
+const DECREASE_FACTOR: f64 = 0.7;
+const INCREASE_FACTOR: f64 = 1.1;
+const MIN_SHARE: f64 = 0.04;
+
+/// One queue for each [`ReadClass`](crate::ReadClass).
+pub(crate) struct ReadQueues {
+    pub(crate) normal: WorkQueue,
+    pub(crate) large: WorkQueue,
+    pub(crate) long_polls: WorkQueue,
+    pools: ThreadPools,
+    contention: Mutex<Contention>,
+}
+
+struct Contention {
+    /// The part of the full bounds that reads may use.
+    share: f64,
+    /// `None` while a sample waits for its thread.
+    next_sample: Option<Instant>,
+    last_review: Instant,
+    sample_count: u32,
+    delayed_count: u32,
+}
+
+impl ReadQueues {
+    pub(crate) fn new(pools: ThreadPools) -> Arc<Self> {
+        let create_queue = |capacity, max_delay| {
+            WorkQueue::new(QueueLimits {
+                capacity,
+                max_waiting_count: MAX_WAITING_COUNT,
+                max_delay,
+            })
+        };
+        let now = Instant::now();
+        Arc::new(Self {
+            normal: create_queue(pools.thread_count * READS_PER_THREAD, MAX_DELAY),
+            large: create_queue(pools.thread_count, MAX_DELAY * 4),
+            long_polls: create_queue(MAX_LONG_POLL_COUNT, MAX_DELAY),
+            pools,
+            contention: Mutex::new(Contention {
+                share: 1.0,
+                next_sample: Some(now),
+                last_review: now,
+                sample_count: 0,
+                delayed_count: 0,
+            }),
+        })
+    }
+
+    /// Whether the bounds are reduced, so that more replicas would only add work to busy machines.
+    pub(crate) fn is_contended(&self) -> bool {
+        self.contention.lock().share < 1.0
+    }
+
+    /// Measures how long the threads for commits, which run no reads, wait for a processor.
+    pub(crate) fn sample_contention(self: &Arc<Self>) {
+        let start = Instant::now();
+        if self.contention.lock().next_sample.take_if(|time| *time <= start).is_some() {
+            let queues = self.clone();
+            self.pools.commits.spawn(async move { queues.record_sample(start.elapsed()) }).detach();
+        }
+    }
+
+    fn record_sample(&self, delay: Duration) {
+        let (mut contention, now) = (self.contention.lock(), Instant::now());
+        contention.next_sample = Some(now + SAMPLE_INTERVAL);
+        contention.sample_count += 1;
+        contention.delayed_count += u32::from(delay > MAX_SCHEDULING_DELAY);
+        let interval_count = (now - contention.last_review).div_duration_f64(REVIEW_INTERVAL);
+        if interval_count < 1.0 || contention.sample_count < 3 {
+            return;
+        }
+        let factor = match contention.delayed_count * 2 > contention.sample_count {
+            true => DECREASE_FACTOR,
+            false => INCREASE_FACTOR.powf(interval_count),
+        };
+        let share = (contention.share * factor).clamp(MIN_SHARE, 1.0);
+        *contention = Contention {
+            share,
+            last_review: now,
+            sample_count: 0,
+            delayed_count: 0,
+            ..*contention
+        };
+        let full_capacity = self.pools.thread_count * READS_PER_THREAD;
+        self.normal.set_capacity((full_capacity as f64 * share).ceil() as usize);
+    }
+
+    /// Releases the `permit` of a large read that has taken `duration`. One such read fills a thread,
+    /// so a reduced bound means a pause before the next.
+    pub(crate) fn release_large_permit(&self, permit: WorkPermit, duration: Duration) {
+        let share = self.contention.lock().share;
+        let pause = duration.min(MAX_DELAY).mul_f64(1.0 / share - 1.0);
+        let release = async move {
+            sleep(pause).await;
+            drop(permit);
+        };
+        self.pools.reads.spawn(release).detach();
+    }
+}

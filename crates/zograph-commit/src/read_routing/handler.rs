@@ -1,0 +1,180 @@
+//! Answers the reads that other processes send to this one.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::time::Instant;
+use zograph_store::{Phase, Priority, RequestTimer, WorkContext};
+
+use super::demand::MIN_BUSY_COUNT;
+use super::messages::{ReadOutcome, ReadRequest, ReadResponse, ReplicaStatus};
+use super::{ReadClass, ReadRouter};
+use crate::{Counter, Error, ErrorCode, Result};
+
+/// The copies of a larger answer would occupy the threads of the connections for too long.
+const MAX_ANSWER_BYTES: usize = 40 << 20;
+
+/// A read that has taken this much thread time leaves the threads of the short ones.
+const SHORT_READ_TIME: Duration = Duration::from_millis(2);
+
+/// The share of a replica's threads that reads should take, which leaves room for bursts and failures.
+const TARGET_UTILIZATION: f64 = 0.4;
+
+impl ReadRouter {
+    /// Runs `read`, which `request` describes, unless this process is full.
+    pub(crate) async fn answer_read(
+        self: &Arc<Self>,
+        request: ReadRequest,
+        read: BoxFuture<'static, Result<Bytes>>,
+    ) -> ReadResponse {
+        self.replica_count.lock().extend_lease(request.lease_s);
+        let timer = Arc::new(RequestTimer::start_queued());
+        let outcome = match self.is_busy_committer() {
+            true => ReadOutcome::Redirected,
+            false => match self.run_read(&request, read, &timer).await {
+                Ok(answer) if answer.len() > MAX_ANSWER_BYTES => ReadOutcome::TooLarge,
+                result => ReadOutcome::Finished(result),
+            },
+        };
+        let status = self.describe_replica();
+        // A sender checks the heads that it sees, and learns the committer from them. On a busy branch
+        // nearly every answer would have a new one.
+        let head = self.heads.get_latest().filter(|stored| {
+            request.known_head.is_none_or(|(epoch, sequence)| {
+                stored.head.epoch != epoch || status.lease_s == 0 && stored.head.sequence > sequence
+            })
+        });
+        let head = head.map(|stored| (stored.bytes.clone(), stored.etag.clone()));
+        ReadResponse { outcome, status, head, times: timer.read_times() }
+    }
+
+    pub(crate) fn describe_replica(&self) -> ReplicaStatus {
+        let core_count = self.load.lock().get_core_count();
+        ReplicaStatus {
+            lease_s: self.replica_count.lock().get_lease_s(),
+            version: self.view.get_version(),
+            load_millicores: (core_count * 1000.0) as u32,
+            is_loaded: core_count > self.get_target_core_count()
+                || self.scope.context.read_queues.normal.count_waiting() > 0,
+            is_following: self.follower.is_following(),
+        }
+    }
+
+    fn get_target_core_count(&self) -> f64 {
+        self.scope.context.pools.thread_count as f64 * TARGET_UTILIZATION
+    }
+
+    /// Prepares this process for a read that it answers as a replica.
+    pub(super) fn begin_read(&self) {
+        let replica_count = self.replica_count.lock().get_count();
+        self.scope.context.read_queues.sample_contention();
+        self.peers.record_replica_read(replica_count);
+        if replica_count > 1 {
+            self.follower.follow_log();
+        }
+    }
+
+    pub(super) fn record_load(&self, evaluation_time: Duration, replica_count: u8) {
+        let version = self.view.get_version();
+        let demand = self.load.lock().record_read(evaluation_time, replica_count, version);
+        if let Some(demand) = demand {
+            let count = (demand.core_count / self.get_target_core_count()).ceil() as usize;
+            let min_count = if demand.has_many_commits { MIN_BUSY_COUNT } else { 1 };
+            self.require_count(count.max(min_count));
+        }
+    }
+
+    fn require_count(&self, count: usize) {
+        let is_contended = self.scope.context.read_queues.is_contended();
+        let mut replica_count = self.replica_count.lock();
+        let max_count =
+            MIN_BUSY_COUNT.max(replica_count.get_count() * if is_contended { 1 } else { 2 });
+        replica_count.require_count(count.min(max_count));
+    }
+
+    /// Widens the set of replicas, of which the sender of a read that must wait used `replica_count`.
+    fn record_saturation(&self, replica_count: usize) {
+        // A replica that is full while its threads are idle waits for the store, as a new one would.
+        let is_computing = self.load.lock().get_core_count() > self.get_target_core_count() / 2.0;
+        let count = if is_computing { replica_count * 2 } else { 0 };
+        self.require_count(count.max(MIN_BUSY_COUNT));
+    }
+
+    async fn run_read(
+        self: &Arc<Self>,
+        request: &ReadRequest,
+        read: BoxFuture<'static, Result<Bytes>>,
+        timer: &Arc<RequestTimer>,
+    ) -> Result<Bytes> {
+        let context = &self.scope.context;
+        let work = WorkContext::from(Priority::Read).with_client(request.client);
+        let queue = match request.class {
+            ReadClass::Normal => &context.read_queues.normal,
+            ReadClass::Large => &context.read_queues.large,
+            ReadClass::LongPoll => &context.read_queues.long_polls,
+        };
+        if request.class == ReadClass::Normal && queue.count_waiting() > 0 {
+            self.record_saturation(request.replica_count.into());
+        }
+        let permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
+        let start = Instant::now();
+        self.begin_read();
+        let (router, own_timer, min_sequence) = (self.clone(), timer.clone(), request.min_sequence);
+        let task = Box::pin(work.run(async move {
+            let checked_read = pin!(router.scope.limit_read_time(async {
+                let result = read.await;
+                router.check_sequence(min_sequence).await.and(result)
+            }));
+            own_timer.measure_future(checked_read).await
+        }));
+        let result = match request.class {
+            // A page of rows that are in memory is built without a pause.
+            ReadClass::Large => context.pools.evaluations.spawn(task).await,
+            _ => context.pools.reads.spawn(self.clone().run_short_read(task, timer.clone())).await,
+        };
+        if request.class == ReadClass::Large {
+            context.read_queues.release_large_permit(permit, start.elapsed());
+        }
+        self.record_load(timer.read_times().get_duration(Phase::Evaluation), request.replica_count);
+        if !result.as_ref().is_err_and(|error| error.code.is_fault()) {
+            self.scope.increment_counter(Counter::FollowerReads);
+        }
+        result
+    }
+
+    /// Runs `read`, and moves it to the evaluation threads once `timer` shows that it is not short.
+    async fn run_short_read(
+        self: Arc<Self>,
+        mut read: BoxFuture<'static, Result<Bytes>>,
+        timer: Arc<RequestTimer>,
+    ) -> Result<Bytes> {
+        let is_long = || timer.read_times().get_duration(Phase::Evaluation) > SHORT_READ_TIME;
+        let short_part = poll_fn(|task_context| match read.as_mut().poll(task_context) {
+            Poll::Pending if is_long() => Poll::Ready(None),
+            poll => poll.map(Some),
+        });
+        match short_part.await {
+            Some(result) => result,
+            None => self.scope.context.pools.evaluations.spawn(read).await,
+        }
+    }
+
+    /// Fails if this process's store lacks a head that the sender knows of. Either may be a copy.
+    async fn check_sequence(&self, min_sequence: u64) -> Result<()> {
+        let is_behind = || self.heads.guard.get_sequence() < min_sequence;
+        if is_behind() {
+            Box::pin(self.heads.read_head()).await?;
+        }
+        if is_behind() {
+            let key = self.scope.name().head_key();
+            let message = format!("{key} lacks sequence {min_sequence} in the store of a replica");
+            return Err(Error::new(ErrorCode::Damaged, message));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! The calls to a replica. A response is `None` if the process exits or has another database.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zograph_cluster::Service;
+use zograph_store::{ClientId, ETag, RequestTimes};
+
+use super::ReadClass;
+use crate::format::Epoch;
+use crate::{DatabaseId, Result};
+
+/// Asks a replica to run a read that starts after the request arrives.
+pub(crate) struct ForwardRead;
+
+impl Service for ForwardRead {
+    const ID: u8 = 17;
+    type Request = ReadRequest;
+    type Response = Option<ReadResponse>;
+}
+
+/// Asks a replica whether it can get the head of a branch from the store.
+pub(crate) struct ProbeReplica;
+
+impl Service for ProbeReplica {
+    const ID: u8 = 18;
+    type Request = BranchAddress;
+    type Response = Option<bool>;
+}
+
+/// Asks a member what it does for a branch. The response is also `None` if the branch is not open.
+pub(crate) struct DescribeReplica;
+
+impl Service for DescribeReplica {
+    const ID: u8 = 19;
+    type Request = BranchAddress;
+    type Response = Option<ReplicaStatus>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BranchAddress {
+    pub(crate) database_id: Option<DatabaseId>,
+    pub(crate) name: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRequest {
+    pub(crate) branch: BranchAddress,
+    pub(crate) payload: Bytes,
+    pub(super) class: ReadClass,
+    pub(super) client: ClientId,
+    /// The epoch and the sequence of the sender's newest head.
+    pub(super) known_head: Option<(Epoch, u64)>,
+    /// A replica whose store lacks this sequence must not answer.
+    pub(super) min_sequence: u64,
+    /// The replicas among which the sender divides its reads.
+    pub(super) replica_count: u8,
+    pub(super) lease_s: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadResponse {
+    pub(super) outcome: ReadOutcome,
+    pub(super) status: ReplicaStatus,
+    /// The replica's newest head, if the sender needs it.
+    pub(super) head: Option<(Bytes, ETag)>,
+    /// From the arrival of the request.
+    pub(super) times: RequestTimes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ReadOutcome {
+    /// A full replica fails with `Throttled`.
+    Finished(Result<Bytes>),
+    /// The sender must compute the answer itself.
+    TooLarge,
+    /// The process is the committer, and the branch is busy.
+    Redirected,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplicaStatus {
+    /// See [`ReplicaCount`](super::ReplicaCount).
+    pub(super) lease_s: u8,
+    /// The version that it has applied; `None` while it loads.
+    pub(super) version: Option<u64>,
+    pub(super) load_millicores: u32,
+    /// Whether it has so much load that reads should ignore their affinity.
+    pub(super) is_loaded: bool,
+    pub(super) is_following: bool,
+}

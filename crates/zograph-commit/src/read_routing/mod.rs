@@ -1,0 +1,107 @@
+//! Sends the reads of a branch to its replicas, which are the members that rank first for its name.
+//!
+//! A process that answers a read must have applied the log. If every server did, the traffic would be
+//! their number times the bandwidth of the writes. Nobody appoints the replicas, and the committer has
+//! no part in a read. A replica answers as it would for its own client, after a read of the head, so
+//! processes that disagree about the ranks get the same answers. See `journal/replicas.md`.
+
+mod demand;
+mod handler;
+mod messages;
+mod pacer;
+mod probes;
+mod roles;
+mod sender;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use demand::{LoadMeter, ReplicaCount};
+pub(crate) use messages::{BranchAddress, DescribeReplica, ForwardRead, ProbeReplica};
+use pacer::Pacer;
+pub use roles::BranchRoles;
+use sender::SenderState;
+
+use crate::context::BranchScope;
+use crate::followers::Followers;
+use crate::heads::HeadTracker;
+use crate::log::{LogFollower, View};
+use crate::peer::PeerClient;
+use crate::routing::Router;
+
+/// What decides where a read runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ReadRoute {
+    /// The version that the read states. If this process has it in memory, the read stays here.
+    pub version: Option<u64>,
+    /// A hash of what the read accesses. Equal values go to the same replica.
+    pub affinity: u64,
+    /// Selects the queue on the replica.
+    pub class: ReadClass,
+}
+
+/// The resource that a read mostly needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadClass {
+    /// It computes, or waits for the store.
+    #[default]
+    Normal,
+    /// It asks for so many rows that its answer may have megabytes.
+    Large,
+    /// It waits for a commit.
+    LongPoll,
+}
+
+/// One process's part in the reads of one branch, as a sender and as a replica.
+pub(crate) struct ReadRouter {
+    scope: BranchScope,
+    heads: Arc<HeadTracker>,
+    peers: Arc<PeerClient>,
+    view: Arc<View>,
+    router: Arc<Router>,
+    pub(crate) follower: Arc<LogFollower>,
+    replica_count: Mutex<ReplicaCount>,
+    load: Mutex<LoadMeter>,
+    sender: Mutex<SenderState>,
+    pacer: Pacer,
+    followers: Arc<Followers>,
+}
+
+impl ReadRouter {
+    pub(crate) fn new(
+        heads: Arc<HeadTracker>,
+        peers: Arc<PeerClient>,
+        view: Arc<View>,
+        router: Arc<Router>,
+        followers: Arc<Followers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            scope: heads.scope.clone(),
+            follower: LogFollower::new(heads.clone(), view.clone()),
+            heads,
+            peers,
+            view,
+            router,
+            replica_count: Mutex::default(),
+            load: Mutex::default(),
+            sender: Mutex::default(),
+            pacer: Pacer::new(),
+            followers,
+        })
+    }
+
+    /// Whether this process is the committer of a branch whose reads belong to other processes.
+    pub(crate) fn is_busy_committer(&self) -> bool {
+        if self.router.role.get_committer().is_none() {
+            return false;
+        }
+        let has_successors = !self.followers.list_successors().is_empty();
+        let mut replica_count = self.replica_count.lock();
+        if has_successors {
+            replica_count.require_count(demand::MIN_BUSY_COUNT);
+        }
+        replica_count.get_count() > 1
+    }
+}

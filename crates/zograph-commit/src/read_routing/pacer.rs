@@ -1,0 +1,133 @@
+//! Limits the reads of one sender while they queue in the network, which commits need too. A replica
+//! cannot see that queue. It makes no request.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+use zograph_store::{QueueLimits, Refusal, WorkContext, WorkQueue};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// The network is congested if most answers of a period have queued for longer.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
+const DECREASE_FACTOR: f64 = 0.8;
+/// In each period the limit rises by this share for every period since the congestion.
+const ACCELERATION: f64 = 0.0015;
+/// A sender with fewer reads is not the cause of a queue.
+const MIN_READS_PER_S: f64 = 20.0;
+/// A read that has waited this long is refused.
+const MAX_WAIT: Duration = Duration::from_millis(250);
+
+pub(super) struct Pacer {
+    queue: WorkQueue,
+    pub(super) limit: Mutex<RateLimit>,
+}
+
+#[derive(Default)]
+pub(super) struct RateLimit {
+    /// `None` while there is no limit.
+    reads_per_s: Option<f64>,
+    next_send: Option<Instant>,
+    /// The part of the transit time that is no queueing.
+    min_transit_time: Option<Duration>,
+    /// Of the last two answers.
+    queue_delays: [Duration; 2],
+    period_start: Option<Instant>,
+    uncongested_period_count: f64,
+    offered_count: u32,
+    answer_count: u32,
+    delayed_count: u32,
+    /// Whether every answer of the previous period was delayed.
+    was_period_delayed: bool,
+    /// The queue delay at the end of the previous period.
+    previous_queue_delay: Duration,
+}
+
+impl Pacer {
+    pub(super) fn new() -> Self {
+        let limits = QueueLimits::with_capacity(1);
+        Self { queue: WorkQueue::new(limits), limit: Mutex::default() }
+    }
+
+    /// Waits until the limit allows a read.
+    pub(super) async fn admit_read(&self) -> Result<(), Refusal> {
+        if self.limit.lock().record_offer() {
+            let work = WorkContext {
+                deadline: Some(Instant::now() + MAX_WAIT),
+                ..WorkContext::get_current()
+            };
+            let _permit = self.queue.acquire(&work, 1).await?;
+            let send_time = self.limit.lock().schedule_read();
+            if send_time > Instant::now() {
+                sleep_until(send_time).await;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RateLimit {
+    /// Returns whether there is a limit.
+    fn record_offer(&mut self) -> bool {
+        self.offered_count = self.offered_count.saturating_add(1);
+        self.reads_per_s.is_some()
+    }
+
+    fn schedule_read(&mut self) -> Instant {
+        let now = Instant::now();
+        // A timer that fires late must not lower the rate.
+        let send_time = self.next_send.filter(|time| now - *time < MAX_QUEUE_DELAY).unwrap_or(now);
+        self.next_send =
+            self.reads_per_s.map(|rate| send_time + Duration::from_secs_f64(1.0 / rate));
+        send_time
+    }
+
+    /// How long a call has recently queued on its way.
+    pub(super) fn get_queue_delay(&self) -> Duration {
+        let is_recent = self.period_start.is_some_and(|start| start.elapsed() < PERIOD * 10);
+        if is_recent { self.queue_delays[0].min(self.queue_delays[1]) } else { Duration::ZERO }
+    }
+
+    /// Records a round trip, without the time that the replica has reported.
+    pub(super) fn record_answer(&mut self, transit_time: Duration) {
+        let min_transit_time = self.min_transit_time.unwrap_or(Duration::MAX).min(transit_time);
+        self.min_transit_time = Some(min_transit_time);
+        self.queue_delays = [transit_time - min_transit_time, self.queue_delays[0]];
+        self.delayed_count += u32::from(self.queue_delays[0] > MAX_QUEUE_DELAY);
+        self.answer_count += 1;
+        let elapsed = self.period_start.get_or_insert_with(Instant::now).elapsed();
+        if elapsed < PERIOD {
+            return;
+        }
+        self.period_start = Some(Instant::now());
+        let answer_count = std::mem::take(&mut self.answer_count);
+        let delayed_count = std::mem::take(&mut self.delayed_count);
+        let answers_per_s = f64::from(answer_count) / elapsed.as_secs_f64();
+        let offered_per_s =
+            f64::from(std::mem::take(&mut self.offered_count)) / elapsed.as_secs_f64();
+        let is_period_delayed = delayed_count == answer_count;
+        // A pause of a process delays the answers of one period, so it starts no limit.
+        let is_congested = match self.reads_per_s {
+            Some(_) => delayed_count * 2 > answer_count,
+            None => is_period_delayed && self.was_period_delayed,
+        };
+        self.was_period_delayed = is_period_delayed;
+        let queue_delay = self.queue_delays[0];
+        let is_draining = queue_delay + MAX_QUEUE_DELAY / 2 < self.previous_queue_delay;
+        self.previous_queue_delay = queue_delay;
+        self.reads_per_s = if is_congested && is_draining {
+            self.reads_per_s
+        } else if is_congested {
+            self.uncongested_period_count = 0.0;
+            let first_limit = Some(answers_per_s).filter(|rate| *rate > MIN_READS_PER_S);
+            let decrease =
+                |limit: f64| (limit.min(answers_per_s) * DECREASE_FACTOR).max(MIN_READS_PER_S);
+            self.reads_per_s.or(first_limit).map(decrease)
+        } else {
+            self.uncongested_period_count += elapsed.div_duration_f64(PERIOD);
+            let factor = 1.0 + ACCELERATION * self.uncongested_period_count;
+            let is_in_use = |limit: &f64| *limit < offered_per_s * 2.0;
+            self.reads_per_s.map(|limit| limit * factor).filter(is_in_use)
+        };
+    }
+}

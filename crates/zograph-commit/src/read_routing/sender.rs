@@ -1,0 +1,323 @@
+//! Chooses the replica for a read, and another if that one is full or has failed.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+use zograph_cluster::{Peer, Priority, WorkContext};
+use zograph_store::record_follower_times;
+
+use super::demand::MIN_BUSY_COUNT;
+use super::messages::{ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
+use super::probes::{PROBE_INTERVAL, classify_failure};
+use super::{ReadClass, ReadRoute, ReadRouter};
+use crate::context::Health;
+use crate::format::Role;
+use crate::{Counter, Error, ErrorCode, Result};
+
+/// A read is `throttled` after this many full replicas. It is also the number of silent replicas
+/// after which the next one must first answer a probe.
+const MAX_TRY_COUNT: usize = 2;
+/// A read fails after this many faults and broken connections.
+const MAX_FAULT_COUNT: usize = 6;
+
+/// Replicas have about this many of the latest versions in memory.
+const RECENT_VERSION_COUNT: u64 = 8192;
+/// About the number of versions between two checkpoints of a busy branch.
+const VERSIONS_PER_GROUP: u64 = 2048;
+
+/// The transfer of a larger answer takes time even without a queue.
+const MAX_PACED_ANSWER_BYTES: usize = 256 << 10;
+
+/// What the last answers have said.
+#[derive(Default)]
+pub(super) struct SenderState {
+    /// It outlasts the lease, so that a rare read does not go to a busy committer.
+    is_branch_busy: bool,
+    version: u64,
+    loaded_process_ids: BTreeSet<u64>,
+}
+
+/// The state of one read.
+#[derive(Default)]
+struct Attempts {
+    pending: Vec<Arc<Peer>>,
+    /// The replicas that have responded without an answer.
+    declined: Vec<Arc<Peer>>,
+    refusal_count: usize,
+    fault_count: usize,
+    last_error: Option<Error>,
+}
+
+fn contains_peer(peers: &[Arc<Peer>], peer: &Peer) -> bool {
+    peers.iter().any(|it| it.member().address == peer.member().address)
+}
+
+impl ReadRouter {
+    /// Returns `None` if this process must run the read.
+    pub(crate) async fn forward_read(
+        self: &Arc<Self>,
+        route: ReadRoute,
+        encode_payload: impl FnOnce() -> Option<Bytes>,
+    ) -> Result<Option<Bytes>> {
+        let cluster = &self.scope.context.cluster;
+        if !cluster.has_list() {
+            let load = async { Ok(cluster.load_list().await?) };
+            Box::pin(self.scope.limit_read_time(load)).await?;
+        }
+        if self.scope.rank_replicas().iter().all(|peer| peer.is_local()) {
+            return Ok(None);
+        }
+        self.heads.check_head_integrity()?;
+        let Some(payload) = encode_payload() else { return Ok(None) };
+        Box::pin(self.scope.limit_read_time(self.exchange_read(route, payload))).await
+    }
+
+    pub(super) fn count_replicas(&self) -> usize {
+        let is_busy = self.is_busy_committer() || self.sender.lock().is_branch_busy;
+        self.replica_count.lock().get_count().max(if is_busy { MIN_BUSY_COUNT } else { 1 })
+    }
+
+    /// Lists the members that answer reads in rank order, and then a spare, which only answers while
+    /// they do not.
+    pub(super) fn list_replicas(&self) -> Vec<Arc<Peer>> {
+        let (count, stored) = (self.count_replicas(), self.heads.get_latest());
+        let excluded_address = match stored.as_ref().map(|stored| &stored.head.role) {
+            Some(Role::Held { address, .. }) if count > 1 => address.as_ref(),
+            _ => None,
+        };
+        let is_available = |peer: &&Arc<Peer>| {
+            let health = self.get_health(peer);
+            // The cluster probes a member that does not respond at all.
+            if health == Health::Suspected || health == Health::Lost && peer.is_responsive() {
+                self.start_probe(peer, PROBE_INTERVAL);
+            }
+            health != Health::Lost && Some(&peer.member().address) != excluded_address
+        };
+        self.scope.rank_replicas().iter().filter(is_available).take(count + 1).cloned().collect()
+    }
+
+    fn get_health(&self, peer: &Peer) -> Health {
+        let probe_timeout = self.get_probe_timeout();
+        self.scope.context.replica_health.lock().get_health(peer, probe_timeout)
+    }
+
+    /// Lists the replicas in the order in which a read with `route` tries them.
+    fn order_replicas(&self, route: ReadRoute) -> Vec<Arc<Peer>> {
+        let mut replicas = self.list_replicas();
+        let count = self.count_replicas().min(replicas.len());
+        if count <= 1 {
+            return replicas;
+        }
+        let sender = self.sender.lock();
+        // Reconstructing an old version costs more than any block, so its neighbours share a replica.
+        let is_old = |version: &u64| sender.version.saturating_sub(*version) > RECENT_VERSION_COUNT;
+        let affinity =
+            route.version.filter(is_old).map_or(route.affinity, |it| it / VERSIONS_PER_GROUP);
+        replicas[..count]
+            .sort_by_cached_key(|it| xxh3_64_with_seed(it.member().address.as_bytes(), affinity));
+        if sender.loaded_process_ids.contains(&replicas[0].member().process_id) {
+            let index = self.scope.runtime().generate_u64() as usize % count;
+            replicas.swap(0, index);
+        }
+        replicas
+    }
+
+    async fn exchange_read(
+        self: &Arc<Self>,
+        route: ReadRoute,
+        payload: Bytes,
+    ) -> Result<Option<Bytes>> {
+        if self.pacer.admit_read().await.is_err() {
+            return self.abandon_read(Some(self.create_overload_error()));
+        }
+        let (start, mut attempts) = (Instant::now(), Attempts::default());
+        let mut calls = FuturesUnordered::new();
+        while attempts.refusal_count < MAX_TRY_COUNT && attempts.fault_count < MAX_FAULT_COUNT {
+            if attempts.pending.iter().all(|peer| self.get_health(peer) > Health::Healthy) {
+                let mut replicas = self.order_replicas(route);
+                replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
+                match self.select_replica(&replicas, &attempts.pending, start) {
+                    // A large read must not run on the threads of the others.
+                    Some(peer)
+                        if peer.is_local()
+                            && (route.class != ReadClass::Large || self.count_replicas() == 1) =>
+                    {
+                        if replicas.len() == 1 && self.scope.rank_replicas().len() > 2 {
+                            self.scope.increment_counter(Counter::FailedForwards);
+                        }
+                        self.begin_read();
+                        self.record_load(Duration::ZERO, self.count_replicas() as u8);
+                        return Ok(None);
+                    }
+                    Some(peer) => {
+                        attempts.pending.push(peer.clone());
+                        calls.push(self.call_replica(peer, route.class, payload.clone()));
+                    }
+                    None if replicas.is_empty() => break,
+                    None if attempts.last_error.is_some() && attempts.pending.is_empty() => break,
+                    None => self.start_loss_confirmation(),
+                }
+            }
+            let (peer, outcome) = tokio::select! {
+                biased;
+                Some(result) = calls.next() => result,
+                () = sleep(PROBE_INTERVAL + self.get_congestion_allowance()) => {
+                    let max_age = (start.elapsed() / 2).min(PROBE_INTERVAL * 3);
+                    attempts.pending.iter().for_each(|peer| self.start_probe(peer, max_age));
+                    self.heads.check_head_integrity()?;
+                    continue;
+                }
+            };
+            self.heads.check_head_integrity()?;
+            attempts.pending.retain(|it| !Arc::ptr_eq(it, &peer));
+            match outcome {
+                Ok(ReadOutcome::Finished(Err(error))) if error.code.is_fault() => {
+                    attempts.record_fault(peer, error, self.count_replicas());
+                }
+                Ok(ReadOutcome::Finished(result)) => {
+                    self.scope.increment_counter(Counter::ForwardedReads);
+                    self.scope.context.replica_health.lock().record_answer(&peer);
+                    self.start_due_store_check();
+                    return result.map(Some);
+                }
+                Ok(ReadOutcome::TooLarge) => return self.abandon_read(None),
+                Ok(ReadOutcome::Redirected) | Err(Health::Lost) => attempts.declined.push(peer),
+                Err(_) => attempts.fault_count += 1,
+            }
+        }
+        self.abandon_read(attempts.last_error)
+    }
+
+    /// Returns the first healthy one of `replicas` that lacks the read, which began at `start`.
+    fn select_replica(
+        &self,
+        replicas: &[Arc<Peer>],
+        pending: &[Arc<Peer>],
+        start: Instant,
+    ) -> Option<Arc<Peer>> {
+        let mut candidates = (replicas.iter()).filter(|peer| {
+            !contains_peer(pending, peer) && self.get_health(peer) == Health::Healthy
+        });
+        let is_selected = |peer: &&Arc<Peer>| {
+            if pending.len() < MAX_TRY_COUNT || peer.is_local() {
+                return true;
+            }
+            self.start_probe(peer, PROBE_INTERVAL);
+            self.scope.context.replica_health.lock().has_result_since(peer, start)
+        };
+        candidates.find(is_selected).cloned()
+    }
+
+    /// Ends a read that no replica has answered. After an `error`, only a quiet branch is loaded here,
+    /// because every sender may be in this state.
+    fn abandon_read(&self, error: Option<Error>) -> Result<Option<Bytes>> {
+        match error {
+            Some(error) if error.code == ErrorCode::Throttled => {
+                self.scope.increment_counter(Counter::RefusedReads);
+                Err(error)
+            }
+            Some(error) if error.code != ErrorCode::Damaged && self.count_replicas() > 1 => {
+                Err(error)
+            }
+            _ => {
+                self.scope.increment_counter(Counter::FailedForwards);
+                Ok(None)
+            }
+        }
+    }
+
+    pub(super) fn create_overload_error(&self) -> Error {
+        let name = self.scope.name().as_str();
+        Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
+    }
+
+    /// Returns `peer`, and its outcome or what the failure of the call says about it.
+    async fn call_replica(
+        &self,
+        peer: Arc<Peer>,
+        class: ReadClass,
+        payload: Bytes,
+    ) -> (Arc<Peer>, Result<ReadOutcome, Health>) {
+        let (context, start) = (&self.scope.context, Instant::now());
+        let lease_s = self.replica_count.lock().get_lease_s();
+        let request = ReadRequest {
+            branch: self.get_branch_address(),
+            payload,
+            class,
+            client: WorkContext::get_current().client,
+            known_head: self.heads.get_latest().map(|it| (it.head.epoch, it.head.sequence)),
+            min_sequence: self.heads.guard.get_min_sequence(),
+            replica_count: self.count_replicas() as u8,
+            lease_s,
+        };
+        let priority =
+            if class == ReadClass::Large { Priority::Background } else { Priority::Read };
+        let outcome =
+            match context.cluster.call::<ForwardRead>(&peer, priority.into(), &request).await {
+                Ok(Some(response)) => Ok(self.record_response(&peer, response, start.elapsed())),
+                result => {
+                    let health = classify_failure(result.err());
+                    context.replica_health.lock().record_health(&peer, health);
+                    Err(health)
+                }
+            };
+        (peer, outcome)
+    }
+
+    fn record_response(
+        &self,
+        peer: &Peer,
+        response: ReadResponse,
+        latency: Duration,
+    ) -> ReadOutcome {
+        let ReadResponse { outcome, status, head, times } = response;
+        record_follower_times(times);
+        self.replica_count.lock().extend_lease(status.lease_s);
+        if let Some((bytes, etag)) = head {
+            // Damage reaches the read through the head tracker.
+            let _ = self.heads.observe_head_object(bytes, etag, 0);
+        }
+        let mut sender = self.sender.lock();
+        sender.is_branch_busy = status.lease_s > 0;
+        sender.version = status.version.unwrap_or(sender.version);
+        match status.is_loaded {
+            true => sender.loaded_process_ids.insert(peer.member().process_id),
+            false => sender.loaded_process_ids.remove(&peer.member().process_id),
+        };
+        if matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES) {
+            self.pacer.limit.lock().record_answer(latency.saturating_sub(times.compute_total()));
+        }
+        outcome
+    }
+
+    /// Reads the head in the background, if that is due. Otherwise a process whose reads all go to
+    /// replicas would never notice that its endpoint or theirs has moved to a copy of the store.
+    fn start_due_store_check(&self) {
+        let mut health = self.scope.context.replica_health.lock();
+        if health.last_store_check.is_none_or(|time| time.elapsed().as_secs() >= 1)
+            && self.heads.guard.begin_store_check(false)
+        {
+            health.last_store_check = Some(Instant::now());
+            self.heads.start_probe(true);
+        }
+    }
+}
+
+impl Attempts {
+    fn record_fault(&mut self, peer: Arc<Peer>, error: Error, replica_count: usize) {
+        match error.code {
+            ErrorCode::Throttled => self.refusal_count += 1,
+            // The next member has seen no head, so it could not tell that the store has changed.
+            ErrorCode::Damaged if replica_count == 1 => self.fault_count = MAX_FAULT_COUNT,
+            _ => self.fault_count += 1,
+        }
+        self.declined.push(peer);
+        self.last_error = Some(error);
+    }
+}

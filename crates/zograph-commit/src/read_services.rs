@@ -1,0 +1,52 @@
+//! Makes a member answer the calls that other processes send to a replica.
+
+use zograph_cluster::Service;
+
+use crate::read_routing::{BranchAddress, DescribeReplica, ForwardRead, ProbeReplica};
+use crate::{Branch, Node};
+
+impl Node {
+    pub(crate) fn register_read_services(&self) {
+        self.set_service_handler::<ForwardRead, _>(|node, request| async move {
+            let branch = node.open_replica_branch(&request.branch).await?;
+            let read = node.read_handler.get()?(node.clone(), request.payload.clone());
+            Some(branch.0.read_router.answer_read(request, read).await)
+        });
+        self.set_service_handler::<ProbeReplica, _>(|node, address| async move {
+            Some(node.open_replica_branch(&address).await?.0.read_router.answer_probe().await)
+        });
+        self.set_service_handler::<DescribeReplica, _>(|node, address| async move {
+            Some(node.find_open_branch(&address.name)?.0.read_router.describe_replica())
+        });
+    }
+
+    fn set_service_handler<S: Service<Response: Default>, F>(
+        &self,
+        handler: fn(Node, S::Request) -> F,
+    ) where
+        F: Future<Output = S::Response> + Send + 'static,
+    {
+        let upgrade_node = self.downgrade();
+        self.cluster().set_handler::<S, _>(move |request| {
+            let node = upgrade_node();
+            async move {
+                match node {
+                    Some(node) => handler(node, request).await,
+                    None => S::Response::default(),
+                }
+            }
+        });
+    }
+
+    /// Returns `None` if this process exits, or has another database than the sender.
+    async fn open_replica_branch(&self, address: &BranchAddress) -> Option<Branch> {
+        if self.context.is_shut_down.load(std::sync::atomic::Ordering::Relaxed) {
+            return None;
+        }
+        if address.database_id.is_some() && self.get_database_id().is_none() {
+            Box::pin(self.check_database()).await.ok()?;
+        }
+        let is_same = address.database_id.is_none_or(|id| Some(id) == self.get_database_id());
+        is_same.then(|| self.get_branch(&address.name).ok())?
+    }
+}

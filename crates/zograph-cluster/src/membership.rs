@@ -24,8 +24,6 @@ const PROBE_DELAY_LIMIT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this time a process exits without having left the list.
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(1);
-/// After this time a process that is still joining uses the list that it has.
-const JOIN_WAIT: Duration = Duration::from_secs(2);
 /// Later maintenance repeats a change that is still necessary after this many tries.
 const MAX_WRITE_ATTEMPT_COUNT: u32 = 6;
 
@@ -46,8 +44,7 @@ pub(crate) struct Membership {
     has_list: AtomicBool,
     /// The highest generation in a message since the last read of the list.
     observed_generation: AtomicU64,
-    /// Locked for writing during [`Cluster::join`].
-    joining: tokio::sync::RwLock<()>,
+    is_joining: AtomicBool,
     read_at: Mutex<Option<Instant>>,
     maintained_at: Mutex<Option<Instant>>,
     queued_changes: Mutex<BTreeSet<Change>>,
@@ -77,9 +74,10 @@ impl Cluster {
             }
             std::future::ready(())
         });
-        let _joining = self.0.membership.joining.write().await;
+        self.0.membership.is_joining.store(true, Relaxed);
         self.0.membership.is_member.store(true, Relaxed);
         self.write_changes([Change::Join(member)].into()).await;
+        self.0.membership.is_joining.store(false, Relaxed);
         // The probe carries the new generation, which spreads from there with every call.
         self.spawn_task(Self::probe_successors);
     }
@@ -101,15 +99,18 @@ impl Cluster {
         Ok(self.get_view().peers.values().cloned().collect())
     }
 
-    /// Whether this process has read the list, and is not in its first attempt to join.
+    /// Whether this process has read the list.
     pub fn has_list(&self) -> bool {
-        self.0.membership.has_list.load(Relaxed) && self.0.membership.joining.try_read().is_ok()
+        self.0.membership.has_list.load(Relaxed)
+    }
+
+    /// Whether [`join`](Self::join) is running, so that the list may lack other new processes too.
+    pub fn is_joining(&self) -> bool {
+        self.0.membership.is_joining.load(Relaxed)
     }
 
     /// Reads the list, unless this process has. It then stays current while the process is in use.
     pub async fn load_list(&self) -> Result<()> {
-        // While this process is not listed, those that started with it are probably missing too.
-        drop(timeout(JOIN_WAIT, self.0.membership.joining.read()).await);
         let _access = self.0.membership.list_access.lock().await;
         if !self.0.membership.has_list.load(Relaxed) {
             self.read_list().await?;

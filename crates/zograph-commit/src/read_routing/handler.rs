@@ -25,6 +25,9 @@ const SHORT_READ_TIME: Duration = Duration::from_millis(2);
 /// The share of a replica's threads that reads should take, which leaves room for bursts and failures.
 const TARGET_UTILIZATION: f64 = 0.4;
 
+/// A step can fill a replica before it has measured its load. It then asks for this many.
+const MIN_SATURATED_COUNT: usize = 4;
+
 impl ReadRouter {
     /// Runs `read`, which `request` describes, unless this process is full.
     pub(crate) async fn answer_read(
@@ -92,8 +95,10 @@ impl ReadRouter {
     fn require_count(&self, count: usize) {
         let is_contended = self.scope.context.read_queues.is_contended();
         let mut replica_count = self.replica_count.lock();
-        let max_count =
-            MIN_BUSY_COUNT.max(replica_count.get_count() * if is_contended { 1 } else { 2 });
+        let max_count = match is_contended {
+            true => MIN_BUSY_COUNT.max(replica_count.get_count()),
+            false => MIN_SATURATED_COUNT.max(replica_count.get_count() * 2),
+        };
         replica_count.require_count(count.min(max_count));
     }
 
@@ -102,7 +107,7 @@ impl ReadRouter {
         // A replica that is full while its threads are idle waits for the store, as a new one would.
         let is_computing = self.load.lock().get_core_count() > self.get_target_core_count() / 2.0;
         let count = if is_computing { replica_count * 2 } else { 0 };
-        self.require_count(count.max(MIN_BUSY_COUNT));
+        self.require_count(count.max(MIN_SATURATED_COUNT));
     }
 
     async fn run_read(

@@ -37,8 +37,6 @@ pub(super) struct RateLimit {
     offered_count: u32,
     answer_count: u32,
     delayed_count: u32,
-    /// Whether every answer of the previous period was delayed.
-    was_period_delayed: bool,
     /// The queue delay at the end of the previous period.
     previous_queue_delay: Duration,
 }
@@ -105,14 +103,11 @@ impl RateLimit {
         let answers_per_s = f64::from(answer_count) / elapsed.as_secs_f64();
         let offered_per_s =
             f64::from(std::mem::take(&mut self.offered_count)) / elapsed.as_secs_f64();
-        let is_period_delayed = delayed_count == answer_count;
-        // A pause of a process delays the answers of one period, so it starts no limit.
-        let is_congested = match self.reads_per_s {
-            Some(_) => delayed_count * 2 > answer_count,
-            None => is_period_delayed && self.was_period_delayed,
-        };
-        self.was_period_delayed = is_period_delayed;
         let queue_delay = self.queue_delays[0];
+        // After a pause of a process the delays fall, so it starts no limit.
+        let is_growing = (MAX_QUEUE_DELAY..=queue_delay).contains(&self.previous_queue_delay);
+        let is_congested =
+            delayed_count * 2 > answer_count && (is_growing || self.reads_per_s.is_some());
         let is_draining = queue_delay + MAX_QUEUE_DELAY / 2 < self.previous_queue_delay;
         self.previous_queue_delay = queue_delay;
         self.reads_per_s = if is_congested && is_draining {

@@ -26,6 +26,9 @@ const MAX_TRY_COUNT: usize = 2;
 /// A read fails after this many faults and broken connections.
 const MAX_FAULT_COUNT: usize = 6;
 
+/// After this time a process that is still joining uses the member list that it has.
+const MAX_JOIN_WAIT: Duration = Duration::from_secs(2);
+
 /// Replicas have about this many of the latest versions in memory.
 const RECENT_VERSION_COUNT: u64 = 8192;
 /// About the number of versions between two checkpoints of a busy branch.
@@ -139,7 +142,9 @@ impl ReadRouter {
         let (start, mut attempts) = (Instant::now(), Attempts::default());
         let mut calls = FuturesUnordered::new();
         while attempts.refusal_count < MAX_TRY_COUNT && attempts.fault_count < MAX_FAULT_COUNT {
-            if attempts.pending.iter().all(|peer| self.get_health(peer) > Health::Healthy) {
+            if attempts.pending.iter().all(|peer| self.get_health(peer) > Health::Healthy)
+                && !self.awaits_members(start)
+            {
                 let mut replicas = self.order_replicas(route);
                 replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
                 match self.select_replica(&replicas, &attempts.pending, start) {
@@ -192,6 +197,15 @@ impl ReadRouter {
             }
         }
         self.abandon_read(attempts.last_error)
+    }
+
+    /// Whether a read that began at `start` waits for the servers that have started with this one. After
+    /// a restart of all, each would otherwise find only the old members, and load the branch.
+    fn awaits_members(&self, start: Instant) -> bool {
+        let is_lost = |peer: &Arc<Peer>| self.get_health(peer) == Health::Lost;
+        self.scope.context.cluster.is_joining()
+            && start.elapsed() < MAX_JOIN_WAIT
+            && self.scope.rank_replicas().iter().take(MAX_FAULT_COUNT).all(is_lost)
     }
 
     /// Returns the first healthy one of `replicas` that lacks the read, which began at `start`.

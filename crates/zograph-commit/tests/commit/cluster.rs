@@ -264,6 +264,14 @@ impl Cluster {
         self.0.nodes.lock()[index] = Node::new(store, Arc::new(CounterEvaluator), options);
     }
 
+    /// Makes every node with an address a member, and gives all nodes the complete list.
+    pub(crate) async fn join_members(&self) {
+        let nodes = self.0.nodes.lock().clone();
+        futures::future::join_all(nodes.iter().map(|node| node.join_cluster(None))).await;
+        let reads = nodes.iter().map(|node| node.cluster().read_members());
+        assert!(futures::future::try_join_all(reads).await.is_ok());
+    }
+
     pub(crate) fn get_node(&self, index: usize) -> Node {
         self.0.nodes.lock()[index].clone()
     }

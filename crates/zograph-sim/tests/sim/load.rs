@@ -142,7 +142,6 @@ fn consecutive_large_commits_do_not_block_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "of Lookup in")]
 fn large_answers_delay_neither_commits_nor_lookups() {
     check_eight_seeds(LargeAnswers);
 }

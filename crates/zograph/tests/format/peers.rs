@@ -58,7 +58,8 @@ impl DamagingTransport {
             return message;
         }
         self.has_damaged.get_or_init(|| ());
-        if self.recomputes_checksums {
+        // The response to a damaged call of a service is empty.
+        if self.recomputes_checksums && !message.is_empty() {
             let mut damaged = self.fuzzer.mutate_envelope(&message).to_vec();
             if message.starts_with(b"ZOCL") {
                 // The checksum of a service's message is big-endian.

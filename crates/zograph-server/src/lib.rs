@@ -11,6 +11,7 @@ mod commit_pool;
 mod http;
 mod metrics;
 mod peer;
+mod repoll;
 mod routes;
 mod server;
 mod service;

@@ -29,6 +29,7 @@ use super::error::ApiError;
 use super::lingering::LingeringStream;
 use super::response_body::AbortSignal;
 use crate::peer::{PEER_PATH, PeerAcceptor};
+use crate::repoll::repoll_when_woken;
 use crate::service::Service;
 use crate::tls::{ChannelBinding, Stream, TlsIdentity};
 
@@ -123,7 +124,8 @@ impl Frontend {
             table.close_tokens.lock().insert(connection_id, close_token.clone());
             let (frontend, table) = (self.clone(), table.clone());
             self.connections.spawn(async move {
-                if let Err(error) = frontend.serve_connection(socket, address, close_token).await {
+                let serve = frontend.serve_connection(socket, address, close_token);
+                if let Err(error) = repoll_when_woken(serve).await {
                     tracing::trace!(%address, %error, "connection failed");
                 }
                 table.close_tokens.lock().remove(&connection_id);

@@ -28,6 +28,7 @@ use super::frames::{
     CANCELLATION_BIT, Frame, FrameReader, READ_TIMEOUT, get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, Proofs, answer_upgrade, parse_priority};
+use crate::repoll::repoll_when_woken;
 use crate::tls::{ChannelBinding, Stream};
 
 /// Connections are not read while the running calls of all peers occupy this many bytes.
@@ -84,7 +85,8 @@ impl PeerAcceptor {
         let upgrade = hyper::upgrade::on(&mut request);
         let acceptor = self.clone();
         let serve = async move {
-            if let Err(error) = acceptor.serve_connection(upgrade, proofs).await {
+            if let Err(error) = repoll_when_woken(acceptor.serve_connection(upgrade, proofs)).await
+            {
                 tracing::debug!(%error, "incoming peer connection ended");
             }
         };

@@ -19,6 +19,7 @@ use super::frames::{
     get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, StoreClaim, connect_to_peer, create_other_store_error};
+use crate::repoll::repoll_when_woken;
 
 /// The time limit for name resolution, TCP, TLS and the upgrade together.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -104,7 +105,9 @@ impl PeerTransport {
             connection: connection.clone(),
         };
         tokio::spawn(async move {
-            let Err(error) = task.run_connection(&mut receiver).await else { return };
+            let Err(error) = repoll_when_woken(task.run_connection(&mut receiver)).await else {
+                return;
+            };
             task.connections.lock().remove(&task.route);
             for (_, reply_sender) in task.connection.calls.lock().pending.drain() {
                 let _ = reply_sender.send(Err(error));

@@ -30,9 +30,9 @@ const CALL_TIMEOUT: Duration = PREFETCH_TIMEOUT.saturating_add(Duration::from_mi
 
 /// The committer may use the quota of this many nanoseconds in one burst.
 const BURST_NS: u64 = 250_000_000;
-/// This many evaluations without a cold read earn one with cold reads. So a committer whose cache
-/// holds nearly everything makes no call at any rate.
-const WARM_COUNT_PER_COLD_WRITE: u64 = 16;
+/// This many evaluations without a cold read earn one with cold reads. Delegation costs every
+/// write a call, so it does not pay while most writes need none.
+const WARM_COUNT_PER_COLD_WRITE: u64 = 2;
 /// This many delegated writes use the quota of one cold write, since the committer's cache has fewer
 /// hits the less it reads. A cold write costs at most `MAX_COST_FACTOR` times its normal part.
 const DELEGATION_COUNT_PER_COLD_WRITE: u64 = 4;
@@ -252,7 +252,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn only_a_high_rate_of_cold_writes_is_delegated() {
         assert_eq!(count_local_writes(125, 1).await, 1250);
-        assert_eq!(count_local_writes(10_000, 20).await, 100_000);
+        assert_eq!(count_local_writes(10_000, 3).await, 100_000);
         let local_count = count_local_writes(1000, 1).await;
         assert!((160..220).contains(&local_count), "{local_count} local writes");
     }

@@ -97,6 +97,9 @@ pub(crate) enum ItemKey {
     Excerpt(FileId, u64, Arc<KeyRange>),
     /// Bytes that are kept undecoded for the shared cache.
     Stored(Chunk),
+    /// A block that is kept decoded for the lookups of peers, by its offset and checksum. A peer has
+    /// described it, so the reads of this process do not use it.
+    SharedBlock(FileId, u64, u64),
 }
 
 /// A run and the hash of a key.
@@ -160,6 +163,8 @@ where
 /// Decoded extents, single rows and responses, each with a fixed share of one memory budget.
 pub(crate) struct Cache {
     extents: BoundedMap<ItemKey, Item>,
+    /// The capacity of `extents`, which would lock each of its shards to compute it.
+    extent_capacity: AtomicU64,
     rows: BoundedMap<RowKey, CachedRow>,
     pub responses: ResponseCache,
     flights: Mutex<HashMap<ItemKey, Flight>>,
@@ -174,8 +179,10 @@ fn downcast_item<T: Cacheable>(item: Item) -> Option<Arc<T>> {
 
 impl Cache {
     pub(crate) fn new(extent_bytes: u64, row_bytes: u64) -> Self {
+        let extents = create_map(extent_bytes, 16 << 10);
         Self {
-            extents: create_map(extent_bytes, 16 << 10),
+            extent_capacity: AtomicU64::new(extents.capacity()),
+            extents,
             rows: create_map(row_bytes, 384),
             responses: ResponseCache::new(extent_bytes),
             flights: Mutex::default(),
@@ -202,7 +209,7 @@ impl Cache {
         downcast_item(self.extents.peek(key)?)
     }
 
-    fn get_item<T: Cacheable>(&self, key: &ItemKey) -> Option<Arc<T>> {
+    pub(crate) fn get_item<T: Cacheable>(&self, key: &ItemKey) -> Option<Arc<T>> {
         downcast_item(self.extents.get(key)?)
     }
 
@@ -228,7 +235,7 @@ impl Cache {
 
     /// Whether a new item is likely to evict nothing. Shards never fill completely.
     pub(crate) fn has_free_space(&self) -> bool {
-        self.extents.weight() < self.extents.capacity() / 5 * 4
+        self.extents.weight() < self.get_extent_capacity() / 5 * 4
     }
 
     /// Returns the cached value or joins its load. If there is neither, it also returns a
@@ -321,11 +328,12 @@ impl Cache {
     }
 
     pub(crate) fn get_extent_capacity(&self) -> u64 {
-        self.extents.capacity()
+        self.extent_capacity.load(Relaxed)
     }
 
     pub(crate) fn release_extent_capacity(&self, byte_count: u64) {
         self.extents.set_capacity(self.extents.capacity().saturating_sub(byte_count));
+        self.extent_capacity.store(self.extents.capacity(), Relaxed);
     }
 
     pub(crate) fn get_statistics(&self) -> CacheStatistics {

@@ -24,6 +24,18 @@ impl TableStore {
         max_version: u64,
         mut visit: impl FnMut(Tag, Option<&[u8]>),
     ) {
+        self.visit_cached_entries(layers, keys, max_version, |tag, it| visit(tag, it.flatten()));
+    }
+
+    /// Like [`Self::visit_cached_values`], with `Some(None)` for a tombstone, and `None` for a key that
+    /// none of `layers` has.
+    pub fn visit_cached_entries<'a, Tag: Copy>(
+        &self,
+        layers: &[Layer],
+        keys: impl IntoIterator<Item = (Tag, &'a [u8])>,
+        max_version: u64,
+        mut visit: impl FnMut(Tag, Option<Option<&[u8]>>),
+    ) {
         let mut pending = Vec::from_iter(keys.into_iter().map(|it| (it.0, it.1, hash_key(it.1))));
         let (cache, mut hit_count) = (&*self.0.cache, 0);
         for layer in layers {
@@ -35,13 +47,14 @@ impl TableStore {
                     }
                     pending.retain(|&(tag, key, _)| {
                         let entry = memtable.find_entry(key, max_version);
-                        entry.inspect(|entry| visit(tag, entry.value.as_deref())).is_none()
+                        entry.inspect(|entry| visit(tag, Some(entry.value.as_deref()))).is_none()
                     });
                 }
                 Layer::Run(run) => {
                     let mut reader = CachedRunReader::new(cache, run);
                     pending.retain(|&(tag, key, hash)| {
-                        reader.visit_value(key, hash, |value| visit(tag, value)) == Some(false)
+                        reader.visit_value(key, hash, |value| visit(tag, Some(value)))
+                            == Some(false)
                     });
                     hit_count += reader.searched_block_count;
                 }

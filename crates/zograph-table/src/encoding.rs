@@ -82,3 +82,10 @@ pub fn measure_common_prefix(left: &[u8], right: &[u8]) -> usize {
     let tails = left[length..].iter().zip(&right[length..]);
     length + tails.take_while(|(left_byte, right_byte)| left_byte == right_byte).count()
 }
+
+/// Returns `key >= bound`. Most bounds are empty, and the AVX-512 `memcmp` of glibc makes a masked load
+/// even then, which is slow at the unmapped address of an empty slice.
+#[inline]
+pub(crate) fn reaches_bound(key: &[u8], bound: &[u8]) -> bool {
+    bound.is_empty() || key >= bound
+}

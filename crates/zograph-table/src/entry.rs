@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::reaches_bound;
 use crate::{Memtable, Run};
 
 /// Identifies one tree of a branch.
@@ -92,7 +93,7 @@ impl KeyRange {
 
     /// Whether `key` is in the range.
     pub fn contains(&self, key: &[u8]) -> bool {
-        key >= &self.start[..] && self.ends_after(key)
+        reaches_bound(key, &self.start) && self.ends_after(key)
     }
 
     /// Whether the range contains no key.

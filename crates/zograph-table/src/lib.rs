@@ -34,6 +34,7 @@ pub use disk_cache::DiskCache;
 pub use entry::{Cell, Entry, KeyRange, Layer, TreeId};
 pub use file_id::{FileId, FileKind, FileNamer, OwnerId};
 pub use format::{LegacyRun, messages};
+pub use lookup::Expectation;
 pub use memory::{MAX_BATCH_BYTES, count_batch_rows, run_with_row_class};
 pub use memory_budget::{
     DEFAULT_CACHE_BYTES, MemoryBudget, MemoryClass, Reservation, compute_default_memory_bytes,

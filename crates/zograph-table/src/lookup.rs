@@ -16,11 +16,21 @@ use crate::{Cell, Layer, Result, Run, TableStore};
 /// A filter is loaded only if the cache can hold this many of its size.
 const MIN_CACHED_FILTER_COUNT: u64 = 8;
 
+/// The probable result of a lookup. It decides only what a cache miss loads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Expectation {
+    /// The lookup loads the key's block, and never waits for a filter.
+    Present,
+    /// The lookup loads the filter first. Filters are about 20 times smaller than their blocks.
+    Absent,
+}
+
 /// The lookup of one key in the layers of a tree.
 struct Search<'a> {
     key: &'a [u8],
     hash: u64,
     max_version: u64,
+    expectation: Expectation,
     /// Whether the filter of the layer whose lookup was started last has matched the key.
     has_filter_match: AtomicBool,
 }
@@ -31,14 +41,26 @@ impl TableStore {
     ///
     /// Completes on its first poll when everything that it needs is cached. Otherwise it reads
     /// all candidate runs concurrently, and the loads continue if the future is dropped.
-    pub async fn get(
+    pub fn get(
         &self,
         layers: &[Layer],
         key: &[u8],
         max_version: u64,
+    ) -> impl Future<Output = Result<Option<Cell>>> {
+        self.get_with_expectation(layers, key, max_version, Expectation::Present)
+    }
+
+    /// Like [`get`](Self::get), which expects the key to be present.
+    pub async fn get_with_expectation(
+        &self,
+        layers: &[Layer],
+        key: &[u8],
+        max_version: u64,
+        expectation: Expectation,
     ) -> Result<Option<Cell>> {
         let has_filter_match = AtomicBool::new(false);
-        let search = Search { key, hash: hash_key(key), max_version, has_filter_match };
+        let search =
+            Search { key, hash: hash_key(key), max_version, expectation, has_filter_match };
         let mut layers = layers.iter();
         while let Some(layer) = layers.next() {
             let mut lookup = pin!(self.get_in_layer(layer, &search));
@@ -169,7 +191,12 @@ impl TableStore {
         let Some(filter_extent) = index.filters.get(index.filter_keys.count_keys_below(key)) else {
             return Ok(None);
         };
-        let filter = cache.get::<BloomFilter>(file, filter_extent);
+        let mut filter = cache.get::<BloomFilter>(file, filter_extent);
+        let can_cache_filter =
+            filter_extent.length <= cache.get_extent_capacity() / MIN_CACHED_FILTER_COUNT;
+        if filter.is_none() && can_cache_filter && search.expectation == Expectation::Absent {
+            filter = Some(self.load_filter(&entry.fragment, &index, *filter_extent).await?);
+        }
         if filter.as_ref().is_some_and(|it| !it.may_contain(hash)) || key < &index.first_key[..] {
             return Ok(None);
         }
@@ -185,15 +212,15 @@ impl TableStore {
                 cache.insert_absent_key(run.id(), key, hash);
                 cache.remove(excerpt_key);
             }
-            // No lookup waits for a filter. It is loaded once an absent key shows its use, so the
+            // Other lookups load a filter once an absent key shows its use, so the
             // filters of runs that hold nearly every requested key take no cache space.
             if filter.is_none()
-                && filter_extent.length <= cache.get_extent_capacity() / MIN_CACHED_FILTER_COUNT
+                && can_cache_filter
                 && self
                     .find_shared_cache()
                     .is_none_or(|it| it.admit_filter(run, file, filter_extent))
             {
-                self.prefetch_filter(&entry.fragment, *filter_extent);
+                self.load_filter(&entry.fragment, &index, *filter_extent);
             }
             return Ok(None);
         };

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_store::{Runtime, deserialize_counter};
 
+use crate::encoding::reaches_bound;
 use crate::format::{Extent, Fragment};
 use crate::{FileId, FileNamer, KeyRange, OwnerId};
 
@@ -57,7 +58,7 @@ pub(crate) struct Manifest {
 impl Manifest {
     /// The index of the only entry that can hold `key`.
     pub(crate) fn find_entry(&self, key: &[u8]) -> Option<usize> {
-        self.entries.partition_point(|entry| &entry.first_key[..] <= key).checked_sub(1)
+        self.entries.partition_point(|entry| reaches_bound(key, &entry.first_key)).checked_sub(1)
     }
 
     pub(crate) fn get_byte_count(&self) -> usize {
@@ -202,12 +203,15 @@ impl Run {
 
     /// Returns false only if the run has no visible row with `key`.
     pub(crate) fn may_contain(&self, key: &[u8]) -> bool {
-        key >= &self.0.lower_bound[..] && key >= &self.0.first_key_prefix[..] && self.may_reach(key)
+        reaches_bound(key, &self.0.lower_bound)
+            && key >= &self.0.first_key_prefix[..]
+            && self.may_reach(key)
     }
 
     /// Narrows `range` to the visible keys; `None` if the run certainly has no row in it.
     pub(crate) fn clip_range(&self, range: &KeyRange) -> Option<KeyRange> {
-        let start = (&range.start).max(&self.0.lower_bound);
+        let bound = &self.0.lower_bound;
+        let start = if reaches_bound(&range.start, bound) { &range.start } else { bound };
         let may_overlap = range.ends_after(start)
             && range.ends_after(&self.0.first_key_prefix)
             && self.may_reach(start);

@@ -218,7 +218,7 @@ impl TableStore {
         let extent = fragment.index_extent;
         let is_small = fragment.get_stored_bytes() <= self.0.options.whole_read_bytes;
         let read_offset = if is_small { fragment.offset } else { extent.offset };
-        let chunk = fragment.find_metadata_chunk(&extent, self.0.options.chunk_bytes);
+        let chunk = fragment.find_index_chunk(self.0.options.chunk_bytes);
         self.load_extent(chunk, extent, read_offset, move |tables, slice| {
             let index = FragmentIndex::decode(slice, &extent)?;
             if is_small {
@@ -248,11 +248,16 @@ impl TableStore {
         self.0.cache.fill(fill);
     }
 
-    pub(crate) fn prefetch_filter(&self, fragment: &Fragment, extent: Extent) {
-        let chunk = fragment.find_metadata_chunk(&extent, self.0.options.chunk_bytes);
+    pub(crate) fn load_filter(
+        &self,
+        fragment: &Fragment,
+        index: &FragmentIndex,
+        extent: Extent,
+    ) -> Load<BloomFilter> {
+        let chunk = fragment.find_filter_chunk(index, &extent, self.0.options.chunk_bytes);
         self.load_extent(chunk, extent, extent.offset, move |_, slice| {
             slice.decode_extent(&extent, BloomFilter::decode)
-        });
+        })
     }
 
     /// Loads a block that has the row of `key` if the block of `handle` does. If it is an excerpt,

@@ -82,6 +82,16 @@ impl CheckpointReads {
     pub(crate) fn get_byte_count(&self) -> usize {
         self.byte_count
     }
+
+    fn find_key(&self, tree: TreeId, key: &[u8]) -> Option<&KeyResult> {
+        let index = self.keys.binary_search_by_key(&(tree, key), |it| (it.tree, &it.key));
+        self.keys.get(index.ok()?)
+    }
+
+    /// Returns whether the checkpoint has a row of `key`, or `None` if that was not read.
+    pub(super) fn check_key(&self, tree: TreeId, key: &[u8]) -> Option<bool> {
+        Some(self.find_key(tree, key)?.cell.as_ref().is_some_and(|cell| cell.value.is_some()))
+    }
 }
 
 impl Snapshot {
@@ -92,7 +102,7 @@ impl Snapshot {
     }
 
     /// Returns the layers of `tree` after the checkpoint, and the reads that replace the others.
-    fn split_layers(&self, tree: TreeId) -> Option<(&[Layer], &CheckpointReads)> {
+    pub(super) fn split_layers(&self, tree: TreeId) -> Option<(&[Layer], &CheckpointReads)> {
         let reads = self.checkpoint_reads.as_deref()?;
         let tree = self.layout.trees.get(&tree)?;
         let max_order = compute_order(reads.position, true);
@@ -109,8 +119,7 @@ impl Snapshot {
         needs_value: bool,
     ) -> (&[Layer], Option<&Cell>) {
         let plan = self.split_layers(tree).and_then(|(layers, reads)| {
-            let index = reads.keys.binary_search_by_key(&(tree, key), |it| (it.tree, &it.key));
-            let result = &reads.keys[index.ok()?];
+            let result = reads.find_key(tree, key)?;
             (result.has_value || !needs_value).then_some((layers, result.cell.as_ref()))
         });
         plan.unwrap_or_else(|| (self.get_layers(tree), None))
@@ -137,7 +146,7 @@ mod tests {
     use super::*;
     use crate::format::{Checkpoint, CheckpointRef, Edit, Record, Rewrite};
     use crate::state::Layout;
-    use crate::{BranchName, Transaction};
+    use crate::{BranchName, Transaction, WriteVisibility};
 
     const TREE: TreeId = TreeId(100);
     const KEY_COUNT: u8 = 12;
@@ -250,7 +259,14 @@ mod tests {
             let mut snapshot = self.snapshot.clone();
             snapshot.attach_checkpoint_reads(Some(reads.clone()));
             let transaction = Transaction::new(snapshot);
-            for key in list_keys() {
+            let keys = Vec::from_iter(list_keys());
+            let check_result = |index: usize, exists| {
+                assert_eq!(exists, self.expected_rows.contains_key(&keys[index]));
+            };
+            let tagged_keys = keys.iter().map(|key| &key[..]).enumerate();
+            let visibility = WriteVisibility::Hidden;
+            transaction.check_cached_keys(TREE, tagged_keys, visibility, check_result).unwrap();
+            for key in keys {
                 let expected = self.expected_rows.get(&key).cloned();
                 assert_eq!(transaction.contains(TREE, &key).await.unwrap(), expected.is_some());
                 assert_eq!(transaction.get(TREE, &key).await.unwrap(), expected);

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use zograph_store::boxed_future;
 use zograph_table::{
-    Cell, FileNamer, KeyRange, Layer, Run, ScanOptions, ScannedTree, Scanner, TableStore, TreeId,
+    Cell, Expectation, FileNamer, KeyRange, Layer, Run, ScanOptions, ScannedTree, Scanner,
+    TableStore, TreeId,
 };
 
 use super::layout::Tree;
@@ -91,7 +92,10 @@ impl Snapshot {
         needs_value: bool,
     ) -> Result<Option<Cell>> {
         let (layers, base_cell) = self.plan_lookup(tree, key, needs_value);
-        let cell = self.tables.get(layers, key, self.get_stamp(tree)).await?;
+        let expectation =
+            if tree == WRITE_ID_TREE { Expectation::Absent } else { Expectation::Present };
+        let stamp = self.get_stamp(tree);
+        let cell = self.tables.get_with_expectation(layers, key, stamp, expectation).await?;
         Ok(cell.or_else(|| base_cell.cloned()))
     }
 

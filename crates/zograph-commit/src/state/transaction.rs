@@ -238,27 +238,39 @@ impl Transaction {
         visibility: WriteVisibility,
         mut visit: impl FnMut(usize, bool),
     ) -> Result<()> {
-        // Only single lookups use the results of a replica, or record theirs.
-        let records_all = self.prefetched.get().is_some_and(|it| it.records_all.load(Relaxed));
-        if records_all || self.snapshot.checkpoint_reads.is_some() {
+        // Only single lookups record their results.
+        if self.prefetched.get().is_some_and(|it| it.records_all.load(Relaxed)) {
             return self.check_size();
         }
         let (layers, writes) = match visibility {
             WriteVisibility::Hidden => (self.snapshot.get_layers(tree), None),
             WriteVisibility::Visible => (self.get_layers(tree), self.writes.get(&tree)),
         };
+        let is_edited =
+            visibility == WriteVisibility::Visible && self.edited_layers.contains_key(&tree);
+        let split = self.snapshot.split_layers(tree).filter(|_| !is_edited);
         let mut stored_keys = Vec::with_capacity(keys.size_hint().0);
         for (tag, key) in keys {
-            match writes.and_then(|rows| rows.get(key)) {
-                Some(row) => visit(tag, row.value.is_some()),
-                None => stored_keys.push(((tag, key), key)),
+            match (writes.and_then(|rows| rows.get(key)), split) {
+                (Some(row), _) => visit(tag, row.value.is_some()),
+                (None, None) => stored_keys.push(((tag, key, false), key)),
+                // A key that the replica has not read is left to a single lookup.
+                (None, Some((_, reads))) => stored_keys
+                    .extend(reads.check_key(tree, key).map(|exists| ((tag, key, exists), key))),
             }
         }
+        let layers = split.map_or(layers, |(upper_layers, _)| upper_layers);
         let (tables, stamp) = (self.snapshot.tables(), self.snapshot.get_stamp(tree));
-        tables.visit_cached_values(layers, stored_keys, stamp, |(tag, key), value| {
-            self.record_read(|reads| reads.add_key(tree, key, Some(value.is_some())));
-            visit(tag, value.is_some());
-        });
+        tables.visit_cached_entries(
+            layers,
+            stored_keys,
+            stamp,
+            |(tag, key, exists_below), entry| {
+                let exists = entry.map_or(exists_below, |value| value.is_some());
+                self.record_read(|reads| reads.add_key(tree, key, Some(exists)));
+                visit(tag, exists);
+            },
+        );
         self.check_size()
     }
 

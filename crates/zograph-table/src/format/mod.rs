@@ -41,7 +41,7 @@ pub(crate) struct Extent {
     pub offset: u64,
     #[serde(deserialize_with = "deserialize_counter")]
     pub length: u64,
-    checksum: u64,
+    pub checksum: u64,
 }
 
 impl Extent {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zograph_cluster::Service;
 
-use super::owner::ChunkTarget;
+use super::owner::{ChunkTarget, StoredBytes};
 use super::{Chunk, SharedCache};
 use crate::cache::{ItemKey, Load, Promise};
 use crate::format::{Block, BlockHandle, Extent, FileSlice, KeyList};
@@ -178,21 +178,34 @@ impl SharedCache {
         self.read_from_owner(chunk, ask_member, read_store).await
     }
 
-    /// The decoded block is not cached: it takes over three times the space, and callers keep the
-    /// blocks that they use often.
+    /// A decoded block takes over three times the space, so it is cached only in spare memory.
     pub(super) async fn answer_lookup_keys(
         self,
         (target, handle, ranges): (ChunkTarget, BlockHandle, Vec<Arc<KeyRange>>),
     ) -> Option<LookupResponse> {
-        let slice = self.read_as_owner(target, handle.extent.get_range(), &[handle.extent]).await?;
-        let has_rows = |keys: &KeyList| ranges.iter().any(|it| !find_rows(keys, it).is_empty());
-        let Some(block) = Block::decode_if(&slice, &handle, has_rows).ok()? else {
+        let (cache, extent) = (&self.tables.0.cache, handle.extent);
+        let key = ItemKey::SharedBlock(target.chunk.file, extent.offset, extent.checksum);
+        if let Some(excerpts) =
+            cache.get_item::<Block>(&key).and_then(|it| copy_excerpts(&it, &ranges))
+        {
+            self.record_hit();
+            // The other blocks of the chunk are probably in use too.
+            cache.get_item::<StoredBytes>(&ItemKey::Stored(target.chunk));
+            return Some(LookupResponse::Excerpts(excerpts));
+        }
+        let slice = self.read_as_owner(target, extent.get_range(), &[extent]).await?;
+        let keeps_block = target.is_owner && self.has_spare_memory();
+        let is_needed = |keys: &KeyList| {
+            keeps_block || ranges.iter().any(|range| !find_rows(keys, range).is_empty())
+        };
+        let Some(block) = Block::decode_if(&slice, &handle, is_needed).ok()? else {
             return Some(LookupResponse::Excerpts(vec![Vec::new(); ranges.len()]));
         };
-        Some(match copy_excerpts(&block, &ranges) {
-            Some(excerpts) => LookupResponse::Excerpts(excerpts),
-            None => LookupResponse::StoredBlock(slice.bytes),
-        })
+        let excerpts = copy_excerpts(&block, &ranges);
+        if keeps_block {
+            cache.insert(key, Arc::new(block));
+        }
+        Some(excerpts.map_or(LookupResponse::StoredBlock(slice.bytes), LookupResponse::Excerpts))
     }
 }
 

@@ -26,7 +26,7 @@ pub(crate) use self::chunk::Chunk;
 use self::excerpt::{LookupKeys, QueuedLookups};
 use self::fill_window::FillWindow;
 use self::frequency::FrequencyTable;
-use self::owner::{LoadProgress, ReadExtent};
+use self::owner::{HitBalance, LoadProgress, ReadExtent};
 use self::transfer::{INITIAL_HANDOVER_CREDIT, ReadChunk, StoreChunk};
 use crate::memory::get_read_priority;
 use crate::{TableOptions, TableStore};
@@ -62,6 +62,7 @@ pub(crate) struct SharedCacheState {
     /// The recent misses of the chunks that this process owns.
     chunk_misses: FrequencyTable,
     fill_window: FillWindow,
+    hit_balance: HitBalance,
     load_progress: Mutex<LoadProgress>,
     queued_lookups: QueuedLookups,
     /// While it is positive, the previous owner of a chunk is asked before the store.
@@ -96,6 +97,7 @@ impl TableStore {
                 extent_misses: FrequencyTable::new(capacity_bytes, block_bytes as u64),
                 chunk_misses: FrequencyTable::new(capacity_bytes, chunk_bytes),
                 fill_window: FillWindow::default(),
+                hit_balance: HitBalance::default(),
                 load_progress: Mutex::default(),
                 queued_lookups: QueuedLookups::default(),
                 handover_credit: AtomicI64::new(INITIAL_HANDOVER_CREDIT),

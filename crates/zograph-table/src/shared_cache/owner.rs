@@ -1,7 +1,7 @@
 //! Answers the reads of other members from stored bytes, which it loads once.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -21,6 +21,10 @@ use crate::{MemoryClass, Reservation, Result};
 const CHUNK_ADMISSION_MISS_COUNT: u32 = 4;
 /// A chunk is loaded only if the cache can hold this many of its size.
 const MIN_CACHED_CHUNK_COUNT: u64 = 4;
+
+/// An owner has memory to spare while it has at least this many hits for each miss.
+const MIN_HITS_PER_MISS: i64 = 256;
+const MAX_HIT_BALANCE: i64 = 8 * MIN_HITS_PER_MISS;
 
 /// The chunk that a request concerns.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -49,6 +53,19 @@ pub(super) struct StoredBytes {
 impl Cacheable for StoredBytes {
     fn get_memory_bytes(&self) -> usize {
         self.bytes.len()
+    }
+}
+
+/// The recent hits of an owner, less the weighted misses that it has had with a full cache. Chunks of
+/// merged runs fill every cache in the end, so free space alone does not show spare memory.
+#[derive(Default)]
+pub(super) struct HitBalance(AtomicI64);
+
+impl HitBalance {
+    /// Concurrent calls may count as one.
+    fn add_amount(&self, amount: i64) {
+        let balance = self.0.load(Relaxed) + amount;
+        self.0.store(balance.clamp(-MAX_HIT_BALANCE, MAX_HIT_BALANCE), Relaxed);
     }
 }
 
@@ -96,11 +113,14 @@ impl SharedCache {
             // The caller may have a route to the store, and if not, it need not add a second get.
             None | Some((_, Load::Pending(_))) if self.has_stalled_loads() => return None,
             Some(found) => {
-                self.state.counters.hits.fetch_add(1, Relaxed);
+                self.record_hit();
                 found
             }
             None => {
                 self.state.counters.misses.fetch_add(1, Relaxed);
+                if !cache.has_free_space() {
+                    self.state.hit_balance.add_amount(-MIN_HITS_PER_MISS);
+                }
                 self.start_load(target, part, extents.to_vec())?
             }
         };
@@ -111,6 +131,16 @@ impl SharedCache {
             return None;
         }
         slice.narrow_to(part.get_range())
+    }
+
+    pub(super) fn record_hit(&self) {
+        self.state.counters.hits.fetch_add(1, Relaxed);
+        self.state.hit_balance.add_amount(1);
+    }
+
+    /// Whether this owner can keep decoded blocks without evicting chunks that are in use.
+    pub(super) fn has_spare_memory(&self) -> bool {
+        self.state.hit_balance.0.load(Relaxed) >= 0
     }
 
     fn has_stalled_loads(&self) -> bool {

@@ -12,7 +12,8 @@ use zograph_cluster::{
 };
 use zograph_store::{Runtime, Store, StoreError};
 use zograph_table::{
-    Cell, Entry, KeyRange, Layer, MemoryClass, Run, ScanOptions, TableOptions, TableStore,
+    Cell, Entry, Expectation, KeyRange, Layer, MemoryClass, Run, ScanOptions, TableOptions,
+    TableStore,
 };
 
 use crate::fixture::{
@@ -136,6 +137,21 @@ async fn blocks_of_a_run_that_fits_stay_local_from_the_first_lookup() {
     let get_entry = |index: usize| tables.get(&layers, &fleet.entries[index].key, 0);
     get_entry(0).await.unwrap();
     assert!((1..50).all(|index| get_entry(index).now_or_never().is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_that_expect_absent_keys_load_filters_instead_of_blocks() {
+    let fleet = Fleet::start(4, CACHE_BYTES).await;
+    let (tables, layers) = (&fleet.servers[0].tables, [Layer::Run(fleet.run.clone())]);
+    let get_cell = async |number| {
+        tables.get_with_expectation(&layers, &create_key(number), 0, Expectation::Absent).await
+    };
+    for number in (1..NUMBER_LIMIT).step_by(100) {
+        assert_eq!(get_cell(number).await, Ok(None));
+    }
+    // A manifest, and three fragments with an index and four filters each.
+    assert_eq!(tables.get_shared_cache_statistics().call_count, 16);
+    assert_eq!(get_cell(200).await.unwrap().unwrap().value, fleet.entries[100].value);
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 CASES = {
+    "commits": "",
     "small-100": "--rate 100 --read-rate 2000",
     "small-1000": "--rate 1000 --read-rate 2000",
     "small-3000": "--rate 3000 --read-rate 2000",

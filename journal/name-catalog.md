@@ -82,3 +82,9 @@ An operator can undelete a branch by restoring an earlier version of its head. I
 listings and backups omitted the branch's new commits. Asking `main` at the start of every epoch would make each commit on a fork depend on it. Instead, a new
 epoch lists the first intents of later epochs once, in the background. One that the head does not continue proves the restore, and the name becomes active for good.
 `verify` reports such an entry, and `gc --branch` repairs it. Until the first of these, or of a write, the restored branch is readable but not listed.
+
+## A witness that a later entry satisfied
+
+A witness first counted as satisfied by any entry with a sequence as high. A model tester restored `main` and created the last deleted name again. That entry
+satisfied the only witness of all deletions, and a backup omitted an earlier deleted branch with its tag. Now an update that replaces an inactive entry leaves an empty row for it, and
+only that entry or that row satisfies the witness. No scan reads those rows.

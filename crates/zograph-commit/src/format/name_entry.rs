@@ -46,6 +46,11 @@ pub(crate) enum Section {
 impl NameEntry {
     /// Keeps a name active for good, because the sequence of its head has gone back.
     pub(crate) const RESTORED_SEQUENCE: u64 = u64::MAX;
+
+    /// Returns the key of the empty row which shows that `name` has had an inactive entry with `sequence`.
+    pub(crate) fn format_replaced_key(name: &str, sequence: u64) -> Bytes {
+        format!("replaced/{sequence:x}/{name}").into()
+    }
 }
 
 impl NameState {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{Store, boxed_future};
 
 use super::{MAX_CONCURRENT_NAMES, NameSelection};
-use crate::format::{NameEntry, NameState, Section};
+use crate::format::{NAME_TREE, NameEntry, NameState, Section};
 use crate::name::LIST_PAGE_SIZE;
 use crate::name_witness::{
     ACTIVATION_PREFIX, DEACTIVATION_PREFIX, WITNESS_PREFIX, Witness, format_activation_bound,
@@ -41,12 +41,23 @@ async fn list_witnesses(
 }
 
 impl Snapshot {
-    /// Returns the sequence in the entry of each of `witnesses`.
+    /// Returns whether the catalog has had the update that `witness` states.
+    async fn satisfies_witness(&self, witness: &Witness) -> Result<bool> {
+        let Some(entry) = self.find_name_entry(&witness.name).await? else { return Ok(false) };
+        if witness.position.is_none() || entry.sequence <= witness.sequence {
+            return Ok(entry.sequence >= witness.sequence);
+        }
+        // A deactivation stands for all earlier updates, so an entry from after a restore must not satisfy it.
+        let key = NameEntry::format_replaced_key(&witness.name, witness.sequence);
+        Ok(self.get(NAME_TREE, &key).await?.is_some())
+    }
+
+    /// Returns [`Self::satisfies_witness`] for each of `witnesses`.
     #[boxed_future]
-    async fn read_entry_sequences(&self, witnesses: &[Witness]) -> Result<Vec<Option<u64>>> {
-        let read_entry = |index: usize| self.find_name_entry(&witnesses[index].name);
-        let entries = stream::iter(0..witnesses.len()).map(read_entry);
-        entries.buffered(MAX_CONCURRENT_NAMES).map_ok(|it| Some(it?.sequence)).try_collect().await
+    async fn check_witnesses(&self, witnesses: &[Witness]) -> Result<Vec<bool>> {
+        let checks =
+            stream::iter(0..witnesses.len()).map(|index| self.satisfies_witness(&witnesses[index]));
+        checks.buffered(MAX_CONCURRENT_NAMES).try_collect().await
     }
 }
 
@@ -81,16 +92,16 @@ impl Node {
         }
         // This read follows the listing, so it has the entry of every listed deactivation.
         let witnesses = &witnesses;
-        let read_sequences = |it: Snapshot| async move { it.read_entry_sequences(witnesses).await };
-        let sequences = self.get_branch(MAIN_BRANCH)?.read_system_trees(read_sequences).await?;
-        let check_witness = |(index, sequence): (usize, Option<u64>)| async move {
+        let check_all = |it: Snapshot| async move { it.check_witnesses(witnesses).await };
+        let results = self.get_branch(MAIN_BRANCH)?.read_system_trees(check_all).await?;
+        let check_witness = |(index, is_satisfied): (usize, bool)| async move {
             let witness: &Witness = &witnesses[index];
-            if sequence >= Some(witness.sequence) {
+            if is_satisfied {
                 return Ok(false);
             }
             Ok(witness.position.is_some() || self.has_hidden_records(&witness.name).await?)
         };
-        let checks = stream::iter(sequences.into_iter().enumerate()).map(check_witness);
+        let checks = stream::iter(results.into_iter().enumerate()).map(check_witness);
         checks.buffer_unordered(MAX_CONCURRENT_NAMES).try_any(std::future::ready).await
     }
 
@@ -134,8 +145,8 @@ impl Node {
             };
             let required = BTreeSet::from_iter(active.iter().chain(last).map(create_witness));
             let others = Vec::from_iter(stored - &required);
-            let sequences = snapshot.read_entry_sequences(&others).await?;
-            let redundant = others.iter().zip(sequences).filter(|(it, n)| *n >= Some(it.sequence));
+            let results = snapshot.check_witnesses(&others).await?;
+            let redundant = others.iter().zip(results).filter(|&(_, is_satisfied)| is_satisfied);
             Ok((&required - stored, Vec::from_iter(redundant.map(|(it, _)| it.format_key()))))
         };
         let (missing, redundant_keys) =

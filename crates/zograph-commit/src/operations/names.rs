@@ -67,6 +67,10 @@ async fn update_entry(
             return Ok(None);
         }
         transaction.delete(NAME_TREE, format_key(previous.state.get_section()).into());
+        if previous.state != NameState::Active {
+            let key = NameEntry::format_replaced_key(&entry.name, previous.sequence);
+            transaction.put(NAME_TREE, key, Bytes::new());
+        }
     }
     transaction.put(NAME_TREE, format_key(entry.state.get_section()).into(), encode_row(entry));
     let position = transaction.snapshot().position();

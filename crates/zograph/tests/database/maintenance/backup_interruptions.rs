@@ -230,10 +230,26 @@ async fn paused_backup_deletes_no_object_of_a_database_that_replaced_its_destina
 /// A deletion has no condition, and the restored database has the same file IDs.
 #[tokio::test(start_paused = true)]
 async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
+    restore_beside_paused_backup(false).await;
+}
+
+/// A known issue: a snapshot has the keys of its original.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "deleted files of the restored database")]
+async fn delayed_deletion_of_a_backup_spares_a_restored_snapshot() {
+    restore_beside_paused_backup(true).await;
+}
+
+/// Pauses a backup at each request, and meanwhile restores the destination from a snapshot or a backup of it.
+async fn restore_beside_paused_backup(is_snapshot: bool) {
     for request_count in 1.. {
         let (source, destination) = create_backup_with_expired_objects().await;
         let restored = source.create_empty_store();
-        try_backup(&destination, &restored).await.unwrap();
+        if is_snapshot {
+            destination.copy_objects_to(&restored).await;
+        } else {
+            try_backup(&destination, &restored).await.unwrap();
+        }
         let (process, connection) = (source.start_process(), destination.start_process());
         let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
         if !connection.pause_during(request_count, &mut backup).await {
@@ -243,7 +259,9 @@ async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
         restored.copy_objects_to(&destination).await;
         connection.resume();
         let result = backup.await;
-        if !restored.list_keys("data/").is_subset(&destination.list_keys("data/")) {
+        if is_snapshot && result.is_ok() {
+            destination.assert_undamaged().await;
+        } else if !restored.list_keys("data/").is_subset(&destination.list_keys("data/")) {
             assert!(result.is_err(), "request {request_count}");
             panic!("request {request_count} deleted files of the restored database");
         }

@@ -289,3 +289,12 @@ async fn a_head_that_is_put_back_to_before_its_deletion_is_entered_by_a_commit_o
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reusing_the_last_deleted_name_does_not_hide_a_restore_of_main() {
+    let (cluster, copy) = restore_main_before_fork("new", true).await;
+    cluster.start_process().fork("last", "main").await;
+    try_backup(&cluster, &copy).await.unwrap();
+    assert!(copy.start_process().get_branch("new").read_head().await.unwrap().is_some());
+    cluster.assert_undamaged().await;
+}

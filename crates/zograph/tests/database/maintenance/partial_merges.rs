@@ -269,3 +269,42 @@ async fn random_partial_merges_keep_constraints_and_omitted_tables_and_match_the
     }
     assert!(outcome_counts.iter().all(|count| *count > 20), "{outcome_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn diff_does_not_repeat_a_merged_drop() {
+    let (cluster, process) = Cluster::create(1).await;
+    let creation = json!([create_table("Note"), upsert_note("n", "a", "first")]);
+    process.commit("main", creation.clone()).await;
+    process.fork("pr", "main").await;
+    process.commit("pr", json!([{"op": "drop_table", "table": "Note"}])).await;
+    merge_tables(&process, &["Note"], json!({})).await.unwrap();
+    assert_eq!(process.diff(json!({"branch": "pr"})).await.len(), 0);
+
+    process.commit("pr", creation).await;
+    for _ in 0..2 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    assert_eq!(cluster.start_process().diff(json!({"branch": "pr"})).await.len(), 1);
+    process.merge("pr", "main", "fail").await.unwrap();
+    assert_eq!(process.dump("main", None).await, process.dump("pr", None).await);
+}
+
+/// A known issue: no row of a single table's base is inferred from the commits.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is refused")]
+async fn crosswise_partial_merges_of_different_rows_continue() {
+    let (_cluster, process) = create_branches(1).await;
+    for round in 0..14 {
+        let main_version = process.commit("main", json!([upsert_file("a", round + 2)])).await;
+        let fork_version = process.commit("pr", json!([upsert_file("b", round + 2)])).await;
+        for (source, version, target) in
+            [("pr", fork_version, "main"), ("main", main_version, "pr")]
+        {
+            let request = json!({"source": source, "source_version": version, "branch": target, "tables": ["File"]});
+            let result = process.database.merge_branch(parse(request)).await;
+            assert!(round > 8 || result.is_ok(), "{result:?}");
+            assert!(result.is_ok(), "round {round} is refused");
+        }
+    }
+}

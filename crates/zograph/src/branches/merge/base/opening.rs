@@ -69,7 +69,12 @@ impl BaseOpener<'_> {
         }
         let default = self.merge_bases_once(shared_bases.clone(), scope.clone()).await?;
         let mut overrides = BTreeMap::new();
-        for (id, table) in list_table_identities([state].into_iter().chain(others)) {
+        // A table that only a shared base has may have been dropped by a partial merge.
+        let mut translated_bases = shared_bases.clone();
+        translated_bases.iter_mut().for_each(|base| base.translate_ids(self.translator));
+        for (id, table) in
+            list_table_identities([state].into_iter().chain(others).chain(&translated_bases))
+        {
             if let Some(states) = ancestry.find_table_bases(database, &shared_bases, &table).await?
             {
                 let scope = Scope { table: Some(table), ..scope };

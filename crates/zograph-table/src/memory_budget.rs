@@ -75,13 +75,15 @@ pub enum MemoryClass {
     Encoding,
     /// The recent batches and replies that committers keep. They keep fewer beyond the maximum.
     Committer,
+    /// The states of quiet branches whose role the process keeps between their commits.
+    IdleCommitter,
     /// Chunks of the shared cache that are being loaded or sent, and unsent responses to peers.
     PeerTransfer,
 }
 
 /// Each class in the order of its declaration, with its name, its share and its maximum, in percent
 /// of the budget.
-const CLASSES: [(MemoryClass, &str, usize, usize); 20] = [
+const CLASSES: [(MemoryClass, &str, usize, usize); 21] = [
     (MemoryClass::SmallRequest, "small_request", 4, 100),
     (MemoryClass::SmallRead, "small_read", 3, 30),
     (MemoryClass::SmallWrite, "small_write", 5, 100),
@@ -101,6 +103,7 @@ const CLASSES: [(MemoryClass, &str, usize, usize); 20] = [
     (MemoryClass::ReadAhead, "read_ahead", 0, 10),
     (MemoryClass::Encoding, "encoding", 0, 20),
     (MemoryClass::Committer, "committer", 0, 5),
+    (MemoryClass::IdleCommitter, "idle_committer", 0, 15),
     (MemoryClass::PeerTransfer, "peer_transfer", 0, 10),
 ];
 

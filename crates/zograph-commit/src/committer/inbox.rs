@@ -71,6 +71,7 @@ struct Inbox {
 }
 
 pub(super) async fn run_inbox(committer: Arc<Committer>) {
+    committer.wait_for_quiet_period_end().await;
     let start = Instant::now();
     let last_submission = committer.inherits_store_senders().then_some(start);
     let mut inbox = Inbox {

@@ -414,9 +414,9 @@ impl IntentPipeline {
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = estimate_transfer_time(byte_count);
         let mut repeat_delay = committer.scope.estimate_put_latency();
-        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES {
+        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES || committer.saves_requests() {
             // The first batch is often the only one, and then no later intent repeats it.
-            repeat_delay = committer.scope.context.swap_hedge_delay.get_delay(repeat_delay);
+            repeat_delay = committer.get_hedge_delay(repeat_delay);
         }
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);

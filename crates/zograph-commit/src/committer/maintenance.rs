@@ -12,6 +12,7 @@ use zograph_store::{Priority, Store, Task, WorkContext};
 use zograph_table::{MemoryClass, Reservation, Run, RunId};
 
 use super::merger::{MergePlan, plan_merges, run_merge};
+use super::quiet::QUIET_IDLE_TIMEOUT;
 use super::{Committer, checkpointer, inbox};
 use crate::format::{Head, JobId};
 use crate::log::Published;
@@ -23,6 +24,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The role is kept this long after the last request. Longer than a job's heartbeat interval.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Background work that takes longer ends a quiet period, because a takeover would discard it.
+const MAX_QUIET_WORK_DURATION: Duration = Duration::from_secs(1);
 
 const CHECKPOINT_BYTES: u64 = 96 << 20;
 
@@ -84,6 +88,10 @@ struct Maintenance {
     memtable_sample: (Instant, u64),
     /// This branch's part of the memtables of the process.
     memtable_reservation: Option<Reservation>,
+    /// The state of a quiet branch that is kept beyond `IDLE_TIMEOUT`.
+    idle_reservation: Option<Reservation>,
+    /// Since when `tasks` has not been empty.
+    working_since: Instant,
 }
 
 pub(super) async fn run_maintenance(committer: Arc<Committer>) {
@@ -103,13 +111,16 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         overdue_jobs: BTreeMap::new(),
         memtable_sample: (Instant::now(), 0),
         memtable_reservation: None,
+        idle_reservation: None,
+        working_since: Instant::now(),
     };
     loop {
+        let tick_interval = maintenance.get_tick_interval();
         tokio::select! {
             biased;
             Some(event) = maintenance.tasks.next() => maintenance.handle_event(event),
             () = committer.maintenance_wakeup.notified() => {}
-            () = sleep(TICK_INTERVAL) => {}
+            () = sleep(tick_interval) => {}
         }
         committer.end_unused_turns();
         committer.refuse_overdue_requests();
@@ -122,10 +133,10 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
     }
 }
 
-/// Whether the branch of `head` exists, and has had no commit for as long as a role is kept.
-pub(super) fn is_sparse(head: &Head, store: &Store) -> bool {
+/// Whether the branch of `head` has had no commit for `IDLE_TIMEOUT`.
+pub(super) fn is_idle(head: &Head, store: &Store) -> bool {
     let age = Duration::from_millis(store.estimate_clock_ms().saturating_sub(head.state.time_ms));
-    head.state.control.is_live && age > IDLE_TIMEOUT
+    age > IDLE_TIMEOUT
 }
 
 impl Drop for Maintenance {
@@ -135,10 +146,38 @@ impl Drop for Maintenance {
 }
 
 impl Maintenance {
+    /// A dormant committer only wakes at its next idle timeout.
+    fn get_tick_interval(&self) -> Duration {
+        let memtable_bytes = self.memtable_reservation.as_ref().map_or(0, |it| it.get_byte_count());
+        if !self.committer.is_dormant()
+            || !self.tasks.is_empty()
+            || memtable_bytes as u64 >= IDLE_TAIL_BYTES
+        {
+            return TICK_INTERVAL;
+        }
+        let idle_time = self.committer.attempts.lock().get_last_request_time().elapsed();
+        let timeout = if self.idle_reservation.is_some() { QUIET_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        timeout.saturating_sub(idle_time) + TICK_INTERVAL
+    }
+
+    /// Reserves the memory for keeping the role of a quiet branch, and returns whether to keep it.
+    /// The name of a deleted branch leaves the active part of the catalog only once the role is vacant.
+    fn keep_idle_role(&mut self, published: &Published, idle_time: Duration) -> bool {
+        let is_deleted = !published.snapshot.is_live() && published.snapshot.position() > 0;
+        if self.committer.is_quiet() && !is_deleted && idle_time < QUIET_IDLE_TIMEOUT {
+            let budget = self.committer.scope.context.tables.memory();
+            let byte_count = self.committer.view.get_byte_count() as usize;
+            self.memtable_reservation = None;
+            self.idle_reservation = budget.try_reserve(MemoryClass::IdleCommitter, byte_count).ok();
+        }
+        self.idle_reservation.is_some()
+    }
+
     /// Whether to give up the role early. Keeping it costs a listing every 250 ms, which on a sparse
     /// branch is more than the commit does. A client's next request has one tick to arrive.
     fn has_lone_request_ended(&mut self, published: &Published, pending_count: usize) -> bool {
         self.committer.has_lone_request()
+            && !self.committer.is_quiet()
             && published.snapshot.get_control().jobs.is_empty()
             && (pending_count == 0 || self.lone_reply_at.is_some())
             && self.lone_reply_at.get_or_insert_with(Instant::now).elapsed() >= TICK_INTERVAL
@@ -162,22 +201,31 @@ impl Maintenance {
             // work would be due for as long as other processes write.
             return self.is_ready_to_exit();
         }
-        let (is_idle, pending_count) = {
+        let (idle_time, pending_count) = {
             let attempts = committer.attempts.lock();
             let overload_start = self.overload_start.unwrap_or_else(Instant::now);
             self.overload_start = (attempts.is_overloaded()
                 || self.overload_start.is_some_and(|it| it.elapsed() < MIN_DEFERRAL))
             .then_some(overload_start);
-            (attempts.get_last_request_time().elapsed() > IDLE_TIMEOUT, attempts.count_pending())
+            (attempts.get_last_request_time().elapsed(), attempts.count_pending())
         };
-        let is_idle = is_idle || self.has_lone_request_ended(published, pending_count);
+        self.idle_reservation = None;
+        let has_long_work =
+            !self.tasks.is_empty() && self.working_since.elapsed() > MAX_QUIET_WORK_DURATION;
+        if has_long_work || !published.snapshot.get_control().jobs.is_empty() {
+            committer.end_quiet_period();
+        }
+        let is_idle = idle_time > IDLE_TIMEOUT || self.has_lone_request_ended(published, pending_count);
         self.schedule_checkpoint(published, is_idle || is_exiting);
         self.schedule_merges(published, is_exiting);
         self.schedule_aborts(published);
         if is_exiting {
             return self.is_ready_to_exit();
         }
-        is_idle && pending_count == 0 && self.tasks.is_empty()
+        is_idle
+            && pending_count == 0
+            && self.tasks.is_empty()
+            && !self.keep_idle_role(published, idle_time)
     }
 
     fn defers_work(&self) -> bool {
@@ -191,6 +239,9 @@ impl Maintenance {
     }
 
     fn start_task(&mut self, task: impl Future<Output = Event> + Send + 'static) {
+        if self.tasks.is_empty() {
+            self.working_since = Instant::now();
+        }
         let task = WorkContext::from(Priority::Background).run(task);
         self.tasks.push(self.committer.scope.context.pools.evaluations.spawn(task));
     }

@@ -21,6 +21,7 @@ mod leases;
 mod maintenance;
 mod merger;
 mod publisher;
+mod quiet;
 mod recent_batches;
 mod reservations;
 mod routes;
@@ -40,6 +41,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use zograph_store::{CommitterTimes, Priority, QueueLimits, WorkContext, WorkQueue};
 
+pub(crate) use quiet::starts_quiet_epoch;
 pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
 use crate::context::BranchScope;
@@ -58,6 +60,7 @@ use delegation::Delegator;
 use evaluation::{Evaluation, QueuedRequest};
 use fairness::Fairness;
 use publisher::EndReason;
+use quiet::QuietState;
 use recent_batches::RecentBatches;
 use reservations::Ticket;
 use routes::RouteMonitor;
@@ -76,6 +79,7 @@ pub(crate) struct Committer {
     is_sparse: bool,
     /// Whether the previous committer had requests through the store.
     had_store_senders: bool,
+    quiet: QuietState,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
     next_ticket: AtomicU64,
@@ -126,8 +130,9 @@ impl Committer {
             u64::from(context.options.cold_writes_per_thread_second) * thread_count as u64;
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
-            is_sparse: maintenance::is_sparse(&stored.head, &context.store),
+            is_sparse: stored.head.state.control.is_live && maintenance::is_idle(&stored.head, &context.store),
             had_store_senders: stored.head.has_replies(),
+            quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(
                 context.tables.memory(),
                 max_pending_count,
@@ -320,6 +325,9 @@ impl Committer {
                     checkpoint_reads: None,
                 };
                 self.queue_request(queued, Some(*owner));
+                if self.is_quiet() {
+                    self.publisher_wakeup.notify_one();
+                }
             }
             Admission::Settled((Reply::Expired, _)) => {
                 self.scope.increment_counter(Counter::ExpiredAttempts)
@@ -364,7 +372,8 @@ impl Committer {
     }
 
     fn get_publish_options(&self) -> PublishOptions {
-        self.scope.context.options.publishing
+        let options = self.scope.context.options.publishing;
+        PublishOptions { probes_head: options.probes_head && !self.saves_requests(), ..options }
     }
 
     /// Whether the epoch has had one request and is unlikely to get another.

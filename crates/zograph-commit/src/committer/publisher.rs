@@ -14,6 +14,7 @@ use zograph_store::SwapOutcome;
 use super::Committer;
 use super::credits::{PublisherLoad, QUEUE_TIME};
 use super::intents::IntentPipeline;
+use super::quiet::QUIET_IDLE_TIMEOUT;
 use super::sequencer::Group;
 use super::swaps::SwapSender;
 use crate::Counter;
@@ -149,7 +150,8 @@ impl Publisher {
             self.start_swap(now);
         }
         let deadlines = [next_put, self.swaps.start_probe(now)];
-        deadlines.into_iter().flatten().fold(now + TICK_INTERVAL, Instant::min)
+        let interval = if self.committer.is_dormant() { QUIET_IDLE_TIMEOUT } else { TICK_INTERVAL };
+        deadlines.into_iter().flatten().fold(now + interval, Instant::min)
     }
 
     fn is_accepting(&self) -> bool {
@@ -186,7 +188,8 @@ impl Publisher {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
-        if position > self.current.head.state.position {
+        let has_quiet_period_ended = self.current.head.is_quiet && !self.committer.is_quiet();
+        if position > self.current.head.state.position || has_quiet_period_ended {
             return true;
         }
         self.waiting_since =
@@ -210,6 +213,7 @@ impl Publisher {
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
+        self.next.is_quiet = self.committer.is_quiet() && self.next.is_held_by(self.committer.epoch);
         // A read since may have found the same head under another ETag.
         if let Some(latest) = self.committer.heads.get_latest()
             && latest.etag != self.current.etag
@@ -245,6 +249,9 @@ impl Publisher {
         self.swaps.end_round();
         self.waiting_since = None;
         self.publish_records(&previous.head);
+        if self.committer.is_quiet() {
+            self.committer.record_quiet_swap();
+        }
         let commit_count = stored.head.state.version - previous.head.state.version;
         self.committer.scope.context.counters.record_swap(commit_count);
         let batches = self.pipeline.take_confirmed(stored.head.state.position);

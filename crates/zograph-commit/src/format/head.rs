@@ -110,6 +110,8 @@ pub struct Head {
     /// The epochs just before `epoch`, oldest first. They identify the history of this head.
     pub(super) earlier_epochs: VecDeque<Epoch>,
     pub role: Role,
+    /// Whether the committer reads no submissions, so that a process without a route takes the role.
+    pub is_quiet: bool,
     /// The published state.
     pub state: LogState,
     /// The version of the last change of every user tree.
@@ -163,6 +165,7 @@ impl Default for Head {
             epoch: Epoch::default(),
             earlier_epochs: VecDeque::new(),
             role: Role::Vacant { is_contended: false },
+            is_quiet: false,
             state: LogState::default(),
             tree_versions: BTreeMap::new(),
             intents: IntentIndex::default(),
@@ -194,7 +197,7 @@ impl Head {
     #[must_use]
     pub fn to_copy(&self, database_id: DatabaseId) -> Self {
         let role = Role::Vacant { is_contended: false };
-        Self { database_id, role, replies: VecDeque::new(), ..self.clone() }
+        Self { database_id, role, is_quiet: false, replies: VecDeque::new(), ..self.clone() }
     }
 
     /// Makes this the first head of `epoch`.

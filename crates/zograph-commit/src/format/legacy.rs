@@ -238,6 +238,7 @@ impl<Epochs: Into<VecDeque<Epoch>>, Staged> HeadFields<Epochs, Staged> {
             next_intent_number: self.next_intent_number,
             replies: self.replies,
             had_earlier_format: true,
+            is_quiet: false,
         }
     }
 }

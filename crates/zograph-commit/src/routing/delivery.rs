@@ -194,6 +194,11 @@ impl Delivery<'_> {
                 }
                 watcher.wait_for_store_route().await;
             }
+            if self.stored.head.is_quiet
+                && self.router.replace_quiet_committer(self.attempt.epoch).await
+            {
+                return Reply::NotCommitter;
+            }
             let (flow, class) = (&self.router.flow, self.attempt.request.get_cost().class);
             flow.open_store_route(
                 self.attempt.epoch,

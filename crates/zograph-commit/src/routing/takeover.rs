@@ -11,10 +11,10 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{ETag, SwapOutcome, compute_backoff};
 
 use super::Router;
-use crate::committer::Committer;
+use crate::committer::{Committer, starts_quiet_epoch};
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StoredHead};
-use crate::heads::Recovery;
+use crate::heads::{POLL_INTERVAL, Recovery};
 use crate::peer::{FailureDetector, PeerRequest};
 use crate::retired_names::{self, NameUse};
 use crate::{Counter, Error, ErrorCode, Result};
@@ -64,6 +64,22 @@ impl Router {
         };
         self.scope.runtime().spawn(acquisition).detach();
         receiver.await.unwrap_or(Ok(()))
+    }
+
+    /// Takes the role from the committer of `epoch` if that reads no submissions, and returns whether
+    /// the epoch has ended.
+    pub(super) async fn replace_quiet_committer(self: &Arc<Self>, epoch: Epoch) -> bool {
+        while let Some(stored) = self.heads.get_latest().filter(|it| it.head.is_held_by(epoch)) {
+            if !stored.head.is_quiet {
+                return false;
+            }
+            let sequence = stored.head.sequence;
+            self.take_over(stored).await;
+            if !self.heads.has_advanced(sequence) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        true
     }
 
     /// Updates the catalog if `epoch` has left the branch deleted. After a failure, a collection does so.
@@ -129,6 +145,7 @@ impl Router {
             self.scope.runtime().spawn(self.view.clone().preload_state(stored)).detach();
         }
         let address = self.scope.context.options.address.clone();
+        head.is_quiet = starts_quiet_epoch(&self.heads, &head);
         head.start_epoch(epoch, Role::Held { address, generation: 0 });
         let previous_state = observed.as_ref().map(|stored| &stored.head.state);
         if previous_state.is_some_and(|state| state.control.is_live) {

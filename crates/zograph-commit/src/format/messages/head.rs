@@ -40,6 +40,8 @@ pub struct HeadMessage {
     reply_tags: Vec<u64>,
     #[prost(bool, tag = "14")]
     had_earlier_format: bool,
+    #[prost(bool, tag = "16")]
+    is_quiet: bool,
 }
 
 #[derive(Oneof)]
@@ -133,6 +135,7 @@ impl Tagged for Head {
             next_intent_number: self.next_intent_number,
             replies: replies.collect(),
             had_earlier_format: self.had_earlier_format,
+            is_quiet: self.is_quiet,
             reply_tags: self.list_replies().map(|(tag, _)| tag).collect(),
         }
     }
@@ -155,6 +158,7 @@ impl Tagged for Head {
             earlier_epochs: Epoch::from_messages(message.earlier_epochs)?.into(),
             role,
             had_earlier_format: message.had_earlier_format,
+            is_quiet: message.is_quiet,
             state: LogState::from_message(message.state)?,
             tree_versions: tree_versions.map(|&[tree, version]| (TreeId(tree), version)).collect(),
             intents: IntentIndex::from_message(message.intents)?,

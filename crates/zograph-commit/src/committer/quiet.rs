@@ -1,0 +1,103 @@
+//! Quiet epochs, in which a server keeps the role of a rarely written branch at no cost.
+//!
+//! A quiet committer lists no inbox, and runs no timer between requests. Its heads say so, and a
+//! process that cannot call it takes the role instead of submitting through the store. Once the epoch
+//! has work that a takeover would waste, it stops being quiet. See `journal/quiet-branches.md`.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::Committer;
+use super::maintenance::is_idle;
+use crate::format::{Head, Role};
+use crate::heads::HeadTracker;
+
+/// A quiet committer keeps the role this long after the last request.
+pub(super) const QUIET_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// An epoch stays quiet while its swaps are this far apart on average, except for one burst. At a
+/// higher rate, the listings of the inbox cost less than the commits.
+const MIN_MEAN_SWAP_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_BURST_SWAP_COUNT: u32 = 8;
+
+/// In median put latencies.
+const QUIET_HEDGE_DELAY: f64 = 1.5;
+
+pub(super) struct QuietState {
+    is_quiet: AtomicBool,
+    end: Notify,
+    /// The time by which the swaps so far would have been made at the highest quiet rate.
+    scheduled_swap_time: Mutex<Instant>,
+}
+
+impl QuietState {
+    pub(super) fn new(is_quiet: bool) -> Self {
+        let scheduled_swap_time = Mutex::new(Instant::now());
+        Self { is_quiet: is_quiet.into(), end: Notify::new(), scheduled_swap_time }
+    }
+}
+
+/// Whether this process starts a quiet epoch after `previous`. One that follows a recent commit or a
+/// takeover is not quiet, so two processes without a route never take the role from each other in turn.
+/// Every process that creates or deletes a branch writes to `main`, whose epochs are never quiet.
+pub(crate) fn starts_quiet_epoch(heads: &HeadTracker, previous: &Head) -> bool {
+    !heads.is_main()
+        && heads.scope.context.options.address.is_some()
+        && previous.role == Role::Vacant { is_contended: false }
+        && !previous.has_replies()
+        && is_idle(previous, heads.scope.store())
+}
+
+impl Committer {
+    pub(super) fn is_quiet(&self) -> bool {
+        self.quiet.is_quiet.load(Relaxed)
+    }
+
+    /// Whether nothing is due before the next request, so that the committer's tasks need no ticks.
+    pub(super) fn is_dormant(&self) -> bool {
+        self.is_quiet() && self.count_pending() == 0
+    }
+
+    /// Whether the head is not probed, and only slow puts are hedged. No other commit shares the cost
+    /// of those requests. A creation still pays it, because it ends a longer series of round trips.
+    pub(super) fn saves_requests(&self) -> bool {
+        self.is_quiet() && self.heads.get_latest().is_some_and(|it| it.head.state.control.is_live)
+    }
+
+    /// The time after which a swap, or the first put of the epoch, is hedged.
+    pub(super) fn get_hedge_delay(&self, put_latency: Duration) -> Duration {
+        let delay = self.scope.context.swap_hedge_delay.get_delay(put_latency);
+        match self.saves_requests() {
+            true => delay.max(put_latency.mul_f64(QUIET_HEDGE_DELAY)),
+            false => delay,
+        }
+    }
+
+    pub(super) fn end_quiet_period(&self) {
+        if self.quiet.is_quiet.swap(false, Relaxed) {
+            self.quiet.end.notify_one();
+            self.publisher_wakeup.notify_one();
+        }
+    }
+
+    /// Only one task may wait.
+    pub(super) async fn wait_for_quiet_period_end(&self) {
+        if self.is_quiet() {
+            self.quiet.end.notified().await;
+        }
+    }
+
+    /// Counts a swap of a quiet epoch, and lets maintenance see its records.
+    pub(super) fn record_quiet_swap(&self) {
+        let (mut scheduled_time, now) = (self.quiet.scheduled_swap_time.lock(), Instant::now());
+        *scheduled_time = now.max(*scheduled_time) + MIN_MEAN_SWAP_INTERVAL;
+        if *scheduled_time > now + MIN_MEAN_SWAP_INTERVAL * MAX_BURST_SWAP_COUNT {
+            self.end_quiet_period();
+        }
+        self.wake_maintenance();
+    }
+}

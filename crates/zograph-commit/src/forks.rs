@@ -12,7 +12,7 @@ use zograph_store::boxed_future;
 use zograph_table::FileNamer;
 
 use crate::fork_points::{DeltaStack, ForkPoint, RowKey};
-use crate::format::Head;
+use crate::format::{BulkEdit, Checkpoint, CheckpointTree, Head, LogState, OrderedRun};
 use crate::operations::{PinOperation, Request};
 use crate::peer::{BASE_TIMEOUT, PeerRequest, PeerResponse};
 use crate::{Branch, ErrorCode, Pin, PinHolder, Result, Snapshot};
@@ -49,6 +49,53 @@ impl Branch {
                 (result, output) => return result.map(|_| (pin, point, output)),
             }
         }
+    }
+
+    /// Pins a `snapshot` that was read as the latest, without reconstructing its exact layers.
+    pub async fn pin_latest_snapshot(
+        &self,
+        id: &str,
+        snapshot: &Snapshot,
+        holder: PinHolder,
+    ) -> Result<Pin> {
+        let pin = self.build_pin(id, snapshot.version(), snapshot.position(), holder);
+        self.submit(Request::Pin(PinOperation::Create(pin.clone(), Vec::new()))).await?;
+        Ok(pin)
+    }
+
+    /// Whether this process can read `version` without replaying the log.
+    pub fn is_version_cached(&self, version: u64) -> bool {
+        self.0.reader.find_cached_snapshot(version).is_some()
+    }
+
+    /// Returns the user trees of the fork point from which `created_version` created this branch, as
+    /// `source_version` of its source. Returns `None` if that commit has expired.
+    #[boxed_future]
+    pub async fn read_forked_snapshot(
+        &self,
+        created_version: u64,
+        source_version: u64,
+    ) -> Result<Option<Snapshot>> {
+        let creation = match self.read_commits(created_version.saturating_sub(1), 1).await {
+            Err(error) if error.code == ErrorCode::VersionExpired => None,
+            commits => commits?.pop().filter(|commit| commit.liveness == Some(true)),
+        };
+        let Some(creation) = creation else { return Ok(None) };
+        // The source's own bounds on the versions of changes and tombstones are not known.
+        let create_tree = |edit: BulkEdit| CheckpointTree {
+            id: edit.tree,
+            runs: edit.runs.into_iter().map(|run| OrderedRun { order: 0, run }).collect(),
+            version: source_version,
+            purged_version: source_version,
+        };
+        let tables = self.0.scope.context.tables.clone();
+        let checkpoint = Checkpoint {
+            state: LogState { version: source_version, ..Snapshot::empty(tables.clone()).state },
+            trees: creation.bulk_edits.into_iter().map(create_tree).collect(),
+            dropped_version: source_version,
+            ..Checkpoint::default()
+        };
+        Ok(Some(Snapshot::from_checkpoint(tables, checkpoint)))
     }
 
     #[boxed_future]

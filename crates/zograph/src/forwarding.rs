@@ -18,8 +18,8 @@ use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadRoute, Result};
 use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
-    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, RowHistoryRequest,
-    RowHistoryResponse,
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MergeCheckRequest,
+    MergePlanRequest, RowHistoryRequest, RowHistoryResponse,
 };
 use crate::query::{QueryRequest, TransactionRequest};
 use crate::response_memory::ResponseReservation;
@@ -56,7 +56,7 @@ pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
     async fn answer_locally(self, database: &Database) -> Result<Bytes>;
 }
 
-fn create_route(version: Option<u64>, key: &impl Serialize) -> ReadRoute {
+pub(crate) fn create_route(version: Option<u64>, key: &impl Serialize) -> ReadRoute {
     let affinity = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(key).unwrap_or_default());
     ReadRoute { version, affinity, class: ReadClass::Normal }
 }
@@ -137,6 +137,7 @@ macro_rules! define_follower_reads {
                 Some((&ReadRequest::KIND, json)) => answer_json::<ReadRequest>(database, json).await,
                 Some((&QueryRequest::KIND, json)) => answer_json::<QueryRequest>(database, json).await,
                 Some((&QueryStreamRequest::KIND, json)) => answer_json::<QueryStreamRequest>(database, json).await,
+                Some((&MergePlanRequest::KIND, json)) => answer_json::<MergePlanRequest>(database, json).await,
                 $(Some(($kind, json)) => answer_json::<$request>(database, json).await,)*
                 _ => Err(Error::new(ErrorCode::Internal, "the forwarded read has an unknown kind")),
             }
@@ -158,6 +159,8 @@ define_follower_reads! {
         |request| (&request.branch, create_route(None, &request.statements.first()));
     DiffRequest, b'D', get_diff,
         |request| (request.get_branches()[0], create_route(None, &request.get_branches()));
+    MergeCheckRequest, b'K', run_merge_check,
+        |request| (crate::MAIN_BRANCH, create_route(None, &request.branch));
 }
 
 async fn answer_json<R: FollowerRead>(database: &Database, json: &[u8]) -> Result<Bytes> {

@@ -414,7 +414,8 @@ impl IntentPipeline {
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = estimate_transfer_time(byte_count);
         let mut repeat_delay = committer.scope.estimate_put_latency();
-        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES || committer.saves_requests() {
+        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES || committer.saves_requests()
+        {
             // The first batch is often the only one, and then no later intent repeats it.
             repeat_delay = committer.get_hedge_delay(repeat_delay);
         }

@@ -156,7 +156,8 @@ impl Maintenance {
             return TICK_INTERVAL;
         }
         let idle_time = self.committer.attempts.lock().get_last_request_time().elapsed();
-        let timeout = if self.idle_reservation.is_some() { QUIET_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        let timeout =
+            if self.idle_reservation.is_some() { QUIET_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
         timeout.saturating_sub(idle_time) + TICK_INTERVAL
     }
 
@@ -215,7 +216,8 @@ impl Maintenance {
         if has_long_work || !published.snapshot.get_control().jobs.is_empty() {
             committer.end_quiet_period();
         }
-        let is_idle = idle_time > IDLE_TIMEOUT || self.has_lone_request_ended(published, pending_count);
+        let is_idle =
+            idle_time > IDLE_TIMEOUT || self.has_lone_request_ended(published, pending_count);
         self.schedule_checkpoint(published, is_idle || is_exiting);
         self.schedule_merges(published, is_exiting);
         self.schedule_aborts(published);

@@ -130,7 +130,8 @@ impl Committer {
             u64::from(context.options.cold_writes_per_thread_second) * thread_count as u64;
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
-            is_sparse: stored.head.state.control.is_live && maintenance::is_idle(&stored.head, &context.store),
+            is_sparse: stored.head.state.control.is_live
+                && maintenance::is_idle(&stored.head, &context.store),
             had_store_senders: stored.head.has_replies(),
             quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(

@@ -213,7 +213,8 @@ impl Publisher {
         if let Role::Held { generation, .. } = &mut self.next.role {
             *generation = self.committer.get_generation();
         }
-        self.next.is_quiet = self.committer.is_quiet() && self.next.is_held_by(self.committer.epoch);
+        self.next.is_quiet =
+            self.committer.is_quiet() && self.next.is_held_by(self.committer.epoch);
         // A read since may have found the same head under another ETag.
         if let Some(latest) = self.committer.heads.get_latest()
             && latest.etag != self.current.etag

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{
     Branch, Error, ErrorCode, ForkPoint, Pin, PinHolder, Result, Snapshot, Transaction,
@@ -9,8 +10,11 @@ use zograph_commit::{
 use zograph_graph::{Schema, TableId};
 use zograph_table::{FileNamer, Run, TreeId};
 
-use super::lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Origin};
+use super::lineage::{DIVERGENCE_TREE, LINEAGE_TREE, Lineage, Origin};
 use crate::{Database, history::Revision, write::WriteOptions};
+
+/// The rows that a fork needs of its fork point. Merges ask for the same, so that both share one.
+pub(super) static FORK_ROW_KEYS: [(TreeId, Bytes); 2] = [Schema::ROW_KEY, Lineage::ROW_KEY];
 
 /// The runs of every tree of one state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +58,9 @@ impl Adoption {
         Self { revision, trees, tables, file_sequence: u64::MAX, position: None }
     }
 
-    /// Forgets that the tables which `schema` lacks come from this state.
-    pub(super) fn retain_tables(&mut self, schema: &Schema) {
+    /// Leaves the target its lineage, and forgets that the tables which `schema` lacks come from this state.
+    pub(super) fn restrict_to_merge(&mut self, schema: &Schema) {
+        self.trees.remove(&LINEAGE_TREE);
         self.tables.retain(|id| schema.find_table_by_id(*id).is_some());
     }
 
@@ -85,6 +90,7 @@ impl Adoption {
 }
 
 /// A pin that one attempt of a write holds on its source.
+#[derive(Serialize, Deserialize)]
 pub(super) struct SourcePin {
     source: String,
     pin: Pin,

@@ -170,6 +170,12 @@ impl Database {
         let mut bases = Vec::new();
         while let Some((incarnation, latest)) = &common.latest {
             let revision = Revision { branch: incarnation.branch.clone(), version: latest.version };
+            if let [other] = others
+                && common.has_single_base()
+                && let Some(base) = self.open_forked_state(&revision, [state, other]).await?
+            {
+                return Ok(vec![base]);
+            }
             let base = self.open_merge_base(&revision).await?;
             if common.has_single_base() {
                 return Ok(vec![base]);

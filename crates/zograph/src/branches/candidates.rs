@@ -55,6 +55,13 @@ impl Database {
     pub(super) async fn find_change_path(&self, old: &State, new: &State) -> Result<ChangePath> {
         let mut chains = [vec![old.clone()], vec![new.clone()]];
         let mut is_open = [true; 2];
+        let open_origin = |revision| async move {
+            if revision == old.revision {
+                Ok(old.clone())
+            } else {
+                self.open_revision(&revision).await
+            }
+        };
         for side in [1, 0].into_iter().cycle().take(2 * MAX_ORIGIN_DEPTH) {
             let common_segment_depths =
                 chains[0].iter().enumerate().find_map(|(old_depth, state)| {
@@ -67,7 +74,7 @@ impl Database {
             }
             let origin = chains[side].last().and_then(|state| state.lineage.origin.as_ref());
             match origin.filter(|_| is_open[side]) {
-                Some(origin) => match self.open_revision(&origin.revision).await {
+                Some(origin) => match open_origin(origin.revision.clone()).await {
                     Ok(state) => {
                         self.check_common_history([&chains[side][0], &state]).await?;
                         chains[side].push(state);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, MAX_CONCURRENT_BRANCHES, PinHolder, Result, Transaction};
 use zograph_graph::check_expected_version;
 use zograph_store::boxed_future;
@@ -17,6 +18,7 @@ use super::{
 };
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
+    forwarding::decode_json,
     history::{CommitDetails, describe_commit, read_log_entries},
 };
 
@@ -25,11 +27,19 @@ const MAX_ATTEMPT_COUNT: usize = 3;
 const LOG_PAGE_LENGTH: usize = 100;
 
 /// The branches in which a commit counts as merged.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum MergeTargets {
     Existing,
     /// Those that never expire, since an expiring one may discard its unmerged commits.
     Permanent,
+}
+
+/// The arguments of [`Database::check_merged`], for a replica of `main`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct MergeCheckRequest {
+    pub(crate) branch: String,
+    expected_version: Option<u64>,
+    targets: MergeTargets,
 }
 
 pub(super) async fn delete_branch(
@@ -99,9 +109,10 @@ impl Database {
         targets: MergeTargets,
     ) -> Result<Payload> {
         let (mut expected_fence, mut fenced_names) = (None, BTreeSet::new());
+        let request = MergeCheckRequest { branch: branch.to_owned(), expected_version, targets };
         loop {
-            let check = || self.check_merged(branch, expected_version, targets);
-            let (version, target_names) = self.node().retry_read(check).await?;
+            let check = || self.run_merge_check(request.clone());
+            let (version, target_names) = self.route_request(&request, decode_json, check).await?;
             if target_names.is_subset(&fenced_names) {
                 return Ok(Payload::Delete { expected_version: Some(version), expected_fence });
             }
@@ -113,6 +124,15 @@ impl Database {
             try_join_all(target_names.difference(&fenced_names).map(raise_fence)).await?;
             fenced_names.extend(target_names);
         }
+    }
+
+    #[boxed_future]
+    pub(crate) async fn run_merge_check(
+        &self,
+        request: MergeCheckRequest,
+    ) -> Result<(u64, BTreeSet<String>)> {
+        let MergeCheckRequest { branch, expected_version, targets } = request;
+        self.node().retry_read(|| self.check_merged(&branch, expected_version, targets)).await
     }
 
     /// Returns the latest version of `branch`, and the branches other than `main` that the check

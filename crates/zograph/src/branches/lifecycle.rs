@@ -15,7 +15,7 @@ use zograph_store::boxed_future;
 use super::{
     BranchInfo, CreateBranchRequest, ListBranchesRequest, ListBranchesResponse, Payload,
     RestoreRequest,
-    adoption::Adoption,
+    adoption::{Adoption, FORK_ROW_KEYS},
     expiry::{CONCURRENT_READ_COUNT, Expiry},
     lineage::{AncestorUpdate, Lineage},
 };
@@ -186,10 +186,11 @@ impl Database {
         let pin_source = async {
             let version =
                 self.resolve_version(source, source_version, source_tag.as_deref()).await?;
-            let (claim, keys) = (&claim, [Schema::ROW_KEY, Lineage::ROW_KEY]);
+            let claim = &claim;
             self.create_source_pin(source, &options, |branch, id, holder| async move {
-                let (pin, point, claimed) =
-                    branch.pin_fork_point(&id, version, holder, &keys, || claim.clone()).await?;
+                let (pin, point, claimed) = branch
+                    .pin_fork_point(&id, version, holder, &FORK_ROW_KEYS, || claim.clone())
+                    .await?;
                 Ok((pin, claimed.and_then(|()| Fork::from_fork_point(source, &point))))
             })
             .await
@@ -205,7 +206,7 @@ impl Database {
                 return Ok(self.replay_or_refuse(&options, error).await?.0);
             }
         };
-        Ok(self.submit_with_pin(&options, &payload, Some(pin)).await?.0)
+        Ok(self.submit_with_pin(&options, payload.encode(), Some(pin)).await?.0)
     }
 
     /// Returns a page of the branches that exist. Neither the page nor its cursor reveals a name

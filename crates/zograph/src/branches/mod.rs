@@ -31,6 +31,8 @@ mod working_set;
 pub(crate) use self::lineage::LINEAGE_TREE;
 pub use api::*;
 use bytes::Bytes;
+pub(crate) use deletion::MergeCheckRequest;
+pub(crate) use merge::MergePlanRequest;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zograph_commit::{
     Error, ErrorCode, Result, Transaction, WriteError, compute_digest, format::decode_row,
@@ -67,6 +69,12 @@ enum Payload {
     Merge(ChangeSet, Box<merge::MergePlan>),
     /// Fails, unless its write ID is already decided.
     Refuse(Error),
+}
+
+impl Payload {
+    fn encode(&self) -> Bytes {
+        PayloadKind::Branches.encode_plan(self)
+    }
 }
 
 /// Evaluates a payload of this module, given without its first byte.
@@ -117,7 +125,7 @@ impl Database {
         options: &WriteOptions,
         payload: &Payload,
     ) -> Result<(WriteResponse, Bytes)> {
-        self.submit_with_pin(options, payload, None).await
+        Ok(self.submit_with_pin(options, payload.encode(), None).await?)
     }
 
     /// Submits a write that refers to the files under `pin`. The pin is released only if the write
@@ -125,10 +133,9 @@ impl Database {
     async fn submit_with_pin(
         &self,
         options: &WriteOptions,
-        payload: &Payload,
+        payload: Bytes,
         pin: Option<adoption::SourcePin>,
-    ) -> Result<(WriteResponse, Bytes)> {
-        let payload = PayloadKind::Branches.encode_plan(payload);
+    ) -> Result<(WriteResponse, Bytes), WriteError> {
         let outcome = self.submit_write(options.clone(), payload).await;
         let is_pin_unused = match &outcome {
             Ok((response, _)) => response.replayed,
@@ -138,7 +145,7 @@ impl Database {
         if is_pin_unused {
             self.release_source_pin(pin).await;
         }
-        Ok(outcome?)
+        outcome
     }
 
     /// Answers a write whose preparation failed with `error`. If an earlier request committed its

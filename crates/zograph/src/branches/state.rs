@@ -8,8 +8,8 @@ use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Trans
 use zograph_store::Task;
 use zograph_table::TreeId;
 
-use super::lineage::{Ancestor, Incarnation, Lineage};
-use crate::{Database, history::Revision, load::TreeView};
+use super::lineage::{Ancestor, Incarnation, Lineage, Origin};
+use crate::{Database, MAIN_BRANCH, history::Revision, load::TreeView};
 
 /// A snapshot with its schema and lineage.
 #[derive(Clone)]
@@ -152,6 +152,34 @@ impl Database {
     ) -> Result<State> {
         self.get_branch(branch)?.confirm_cached_version(version).await?;
         self.open_state(branch, version).await
+    }
+
+    /// Opens `revision` of `main` from the runs that the creation of a fork lists, instead of replaying
+    /// the log of `main`. Returns `None` if it is cached, or unless `sides` are `main` and that fork.
+    /// Another source can have a [`DIVERGENCE_TREE`](super::lineage::DIVERGENCE_TREE), which a fork omits.
+    pub(super) async fn open_forked_state(
+        &self,
+        revision: &Revision,
+        mut sides: [&State; 2],
+    ) -> Result<Option<State>> {
+        sides.sort_by_key(|side| side.revision.branch != MAIN_BRANCH);
+        let ([main, fork], source) = (sides, self.get_branch(MAIN_BRANCH)?);
+        let created_version = fork.lineage.created_version;
+        let is_forked_state =
+            |it: &Origin| it.revision == *revision && it.adopted_version == created_version;
+        let is_later_restore = |it: &Origin| it.adopted_version > revision.version;
+        if [revision, &main.revision].iter().any(|it| it.branch != MAIN_BRANCH)
+            || !fork.lineage.origin.as_ref().is_some_and(is_forked_state)
+            || main.lineage.origin.as_ref().is_some_and(is_later_restore)
+            || source.is_version_cached(revision.version)
+        {
+            return Ok(None);
+        }
+        let fork = self.get_branch(&fork.revision.branch)?;
+        match fork.read_forked_snapshot(created_version, revision.version).await? {
+            Some(snapshot) => State::from_snapshot(MAIN_BRANCH, snapshot).await.map(Some),
+            None => Ok(None),
+        }
     }
 
     /// Opens a commit that a log or a lineage names. Those of a given-up branch count as expired.

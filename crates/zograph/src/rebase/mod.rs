@@ -167,6 +167,16 @@ impl Rebase {
         }
     }
 
+    /// Returns the payload of a plan on `base`, for another process to submit once.
+    pub(crate) async fn encode_plan(
+        &mut self,
+        base: &Snapshot,
+        policy: &mut dyn RebasePolicy,
+    ) -> Result<Bytes> {
+        let keys = self.update_keys(policy, &mut FilterCache::default(), base, base).await?;
+        Ok(policy.encode_payload(ChangeSet { base_version: base.version(), keys }))
+    }
+
     /// Returns `error` unless the caller should prepare another plan, on a snapshot that it reads now.
     #[boxed_future]
     pub(crate) async fn begin_new_plan(&mut self, job: Option<&Job>, error: Error) -> Result<()> {

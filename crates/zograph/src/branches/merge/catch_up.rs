@@ -17,7 +17,6 @@ use super::{
 };
 use crate::CommitKind;
 use crate::branches::{Payload, candidates::split_keys, lineage::LINEAGE_TREE, state::State};
-use crate::payload::PayloadKind;
 use crate::rebase::{
     ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyPart, KeySet, RebasePolicy, WriteKind,
     hash_key,
@@ -57,7 +56,7 @@ impl RebasePolicy for MergeRebase<'_> {
     }
 
     fn encode_payload(&self, change_set: ChangeSet) -> Bytes {
-        PayloadKind::Branches.encode_plan(&Payload::Merge(change_set, Box::new(self.plan.clone())))
+        Payload::Merge(change_set, Box::new(self.plan.clone())).encode()
     }
 
     fn can_catch_up(&self, refusal: &Error) -> bool {

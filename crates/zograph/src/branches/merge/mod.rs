@@ -1,6 +1,6 @@
 //! Three-way merges, and reverts as a special case.
 //!
-//! The process that receives the request finds the merge base, merges the schemas and lists the
+//! A replica of `main`, or the process that receives the request, finds the merge base, merges the schemas and lists the
 //! changes of one side. The committer merges those changes into the other side.
 
 mod apply;
@@ -10,6 +10,7 @@ mod changes;
 mod conflicts;
 mod decisions;
 mod drops;
+mod forwarding;
 mod job;
 mod matching;
 mod planning;
@@ -29,11 +30,13 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use zograph_commit::{
     Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
 };
 use zograph_store::boxed_future;
 
+pub(crate) use self::forwarding::MergePlanRequest;
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
 use self::{
     apply::{MergeOutcome, create_stale_plan_error},
@@ -56,6 +59,7 @@ use crate::{
 /// Any commit makes an adopting plan stale.
 const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
 
+#[derive(Clone, Serialize, Deserialize)]
 enum MergeSource {
     Branch {
         name: String,
@@ -65,6 +69,16 @@ enum MergeSource {
     },
     /// The inverse of the target's commit with this version.
     Revert(u64),
+}
+
+impl MergeSource {
+    /// `None` for a revert.
+    fn get_branch(&self) -> Option<&str> {
+        match self {
+            Self::Branch { name, .. } => Some(name),
+            Self::Revert(_) => None,
+        }
+    }
 }
 
 /// One request for a merge or a revert, across its attempts.
@@ -79,6 +93,8 @@ struct Merge {
     needs_survey: bool,
     options: WriteOptions,
     job: Option<WriteJob>,
+    /// False while this process plans for another.
+    may_open_job: bool,
     /// The ID of `job`, for a caller that stops waiting.
     job_id: Arc<OnceLock<String>>,
     /// The pin of the current attempt, unless its write may have committed.
@@ -192,6 +208,7 @@ impl Merge {
             needs_survey,
             options,
             job,
+            may_open_job: true,
             job_id,
             pin,
             branches,
@@ -262,6 +279,9 @@ impl Merge {
     /// A plan becomes stale by a concurrent merge or schema change, or by a commit that it cannot catch
     /// up with. Its first conflict also takes an attempt.
     async fn run_attempts(&mut self) -> Result<(WriteResponse, MergeOutcome)> {
+        if let Some(outcome) = Box::pin(self.run_forwarded_attempt()).await? {
+            return Ok(outcome);
+        }
         let (mut rebase, mut attempt_count) =
             (Rebase::new(&self.database, self.options.clone()), 0);
         loop {
@@ -339,9 +359,12 @@ impl Merge {
     async fn open_job(&mut self) -> Result<&WriteJob> {
         let job = match self.job.take() {
             Some(job) => job,
+            None if !self.may_open_job => {
+                return Err(Error::new(ErrorCode::LimitExceeded, "the merge needs a job"));
+            }
             None => {
                 let write_id = self.options.write_id.clone().filter(|_| !self.is_dry_run);
-                let kind = format_merge_job_kind(self.get_source_branch(), self.is_dry_run);
+                let kind = format_merge_job_kind(self.source.get_branch(), self.is_dry_run);
                 let request = JobRequest { write_id, ..JobRequest::new(&kind) };
                 release_working_set();
                 let job = self.database.open_write_job(&self.options.branch, request).await?;

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeSet, future::ready, slice, sync::Arc, time::Duration};
 
-use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
+use zograph_commit::{Branch, Error, ErrorCode, ForkPoint, PinHolder, Result};
 use zograph_graph::{IdTranslator, Schema};
+use zograph_store::boxed_future;
 
 use super::{
     Merge, MergeSource,
@@ -21,7 +22,7 @@ use crate::{
     CommitKind, Database, MAIN_BRANCH,
     branches::{
         PAGE_KEY_COUNT,
-        adoption::{Adoption, SourcePin},
+        adoption::{Adoption, FORK_ROW_KEYS},
         ancestry::{AncestryComparison, CommonAncestors},
         candidates::measure_batches,
         state::State,
@@ -56,20 +57,30 @@ impl Merge {
             let commits = self.list_page_commits([target_version, source_version])?;
             self.page.commits.check(&commits.each_ref().map(|it| (&it.0, it.1))).await?;
         }
-        let (opened_states, mut plan) = self.open_states().await?;
-        let commits = self.list_page_commits([plan.checked_version, plan.source.version])?;
-        self.page.commits =
-            CursorCommits::read(&commits.each_ref().map(|it| (&it.0, it.1))).await?.into();
-        let states = &*states.insert(opened_states);
-        self.branches = MergedBranches::from_states(states);
-        self.merge_schemas(states, &mut plan).await?;
-        plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
+        let (mut opened_states, mut plan) = self.start_plan(self.get_source_version()).await?;
         let rights = database.find_row_rights(&self.options.branch).filter(|_| !self.is_dry_run);
-        rights.iter().try_for_each(|it| it.check_schema(&plan.target_schema, &plan.schema))?;
         // An adoption replaces every table, which row rights never allow.
         let may_adopt = may_adopt && rights.is_none();
-        let mut side = self.select_kept_side(database, states, &mut plan, may_adopt).await?;
-        let is_adopting = side.kept_side == KeptSide::Source;
+        let mut is_adopting = may_adopt && self.should_adopt(&opened_states, &plan).await?;
+        let mut pinned_point = None;
+        if is_adopting && !self.is_dry_run {
+            // The fork point of a busy source is later than the version that was opened.
+            let point = self.pin_fork_point(&plan.source.branch).await?;
+            if point.version != plan.source.version {
+                (opened_states, plan) = self.start_plan(Some(point.version)).await?;
+                is_adopting = self.should_adopt(&opened_states, &plan).await?;
+            }
+            pinned_point = Some(point);
+        }
+        let states = &*states.insert(opened_states);
+        rights.iter().try_for_each(|it| it.check_schema(&plan.target_schema, &plan.schema))?;
+        let open_changes =
+            |kept_side| states.open_changes(database, (&plan.schema, &plan.policy), kept_side);
+        let mut side = open_changes(KeptSide::Target).await?;
+        if is_adopting {
+            plan.outcome.tables.extend(side.list_changed_tables().await?);
+            side = open_changes(KeptSide::Source).await?;
+        }
         let conflicts = self.create_conflicts(&plan, Some(side.kept_side));
         let (needs_survey, is_dry_run) = (self.needs_survey, self.is_dry_run);
         self.run_as_job_if_slow(decide_conflicts(
@@ -86,10 +97,9 @@ impl Merge {
         if !is_adopting && !plan.list_guarded_drops().is_empty() {
             side.include_deleted_rows().await?;
         }
-        let (pin, tables) =
-            futures::join!(self.pin_source(&plan, side.kept_side), collect_changes(&side));
-        let (pin, pinned_snapshot) = pin?.unzip();
-        self.pin = pin;
+        let (pinning, tables) =
+            futures::join!(self.pin_next_base(&plan, &states.source), collect_changes(&side));
+        pinning?;
         match tables? {
             Some(tables) => plan.tables = tables,
             None => {
@@ -97,56 +107,85 @@ impl Merge {
                 job.prepare_write(plan.write_runs(&side, job, rights.as_ref())).await?;
             }
         }
-        if let Some(snapshot) = pinned_snapshot.filter(|_| is_adopting) {
-            let namer = database.get_branch(&self.options.branch)?.create_namer().await?;
-            let mut adoption = Adoption::prepare(&plan.source.branch, snapshot, &namer).await?;
-            adoption.retain_tables(&plan.schema);
+        if let Some(point) = pinned_point.filter(|_| is_adopting) {
+            let source_schema = states.source.get_stored_schema();
+            let mut adoption =
+                Adoption::from_fork_point(&plan.source.branch, &point, source_schema);
+            adoption.restrict_to_merge(&plan.schema);
             plan.adoption = Some(adoption);
         }
         Ok((plan, side))
     }
 
-    /// Pins the source if that protects adopted files, or the base of the next merge.
-    pub(super) async fn pin_source(
-        &self,
-        plan: &MergePlan,
-        kept_side: KeptSide,
-    ) -> Result<Option<(SourcePin, Snapshot)>> {
-        if kept_side == KeptSide::Target && !plan.adds_source() {
-            return Ok(None);
-        }
-        let Revision { branch, version } = &plan.source;
-        self.database.pin_source(branch, Some(*version), &self.options, ready).await.map(Some)
+    /// Opens the states, with `source_version` or the latest, and returns a plan that has its schema.
+    #[boxed_future]
+    async fn start_plan(
+        &mut self,
+        source_version: Option<u64>,
+    ) -> Result<(MergeStates, MergePlan)> {
+        let (states, mut plan) = self.open_states(source_version).await?;
+        let commits = self.list_page_commits([plan.checked_version, plan.source.version])?;
+        self.page.commits =
+            CursorCommits::read(&commits.each_ref().map(|it| (&it.0, it.1))).await?.into();
+        self.branches = MergedBranches::from_states(&states);
+        self.merge_schemas(&states, &mut plan).await?;
+        plan.outcome.tables = list_redefined_tables([&plan.target_schema, &plan.schema]);
+        Ok((states, plan))
     }
 
-    /// Opens the changes of the source, or those of the target if the plan is to adopt the source.
-    async fn select_kept_side<'a>(
-        &self,
-        database: &'a Database,
-        states: &'a MergeStates,
-        plan: &mut MergePlan,
-        may_adopt: bool,
-    ) -> Result<SideChanges<'a>> {
-        let open_changes =
-            |kept_side| states.open_changes(database, (&plan.schema, &plan.policy), kept_side);
-        let side = open_changes(KeptSide::Target).await?;
+    /// Pins the files of `source` that the target adopts. Forks of that moment share them.
+    #[boxed_future]
+    async fn pin_fork_point(&mut self, source: &str) -> Result<Arc<ForkPoint>> {
+        let version = self.get_source_version();
+        let create_pin = |branch: Branch, id: String, holder| async move {
+            let pinning = branch.pin_fork_point(&id, version, holder, &FORK_ROW_KEYS, || ready(()));
+            pinning.await.map(|(pin, point, ())| (pin, point))
+        };
+        let (pin, point) =
+            self.database.create_source_pin(source, &self.options, create_pin).await?;
+        self.pin = Some(pin);
+        Ok(point)
+    }
+
+    /// Pins `source` if it becomes the base of the next merge, unless it has a pin already.
+    async fn pin_next_base(&mut self, plan: &MergePlan, source: &State) -> Result<()> {
+        if self.pin.is_some() || !plan.adds_source() {
+            return Ok(());
+        }
+        let latest = self.get_source_version().is_none().then_some(&source.snapshot);
+        let Revision { branch, version } = &plan.source;
+        let create_pin = |branch: Branch, id: String, holder: PinHolder| async move {
+            if let Some(snapshot) = latest {
+                match branch.pin_latest_snapshot(&id, snapshot, holder.clone()).await {
+                    Err(error) if error.code == ErrorCode::VersionExpired => {}
+                    result => return result.map(|pin| (pin, ())),
+                }
+            }
+            branch.create_pin_during(&id, Some(*version), None, holder, |_| ready(())).await
+        };
+        let (pin, ()) = self.database.create_source_pin(branch, &self.options, create_pin).await?;
+        self.pin = Some(pin);
+        Ok(())
+    }
+
+    /// Returns whether to apply the target's changes to the source's files, instead of the reverse.
+    #[boxed_future]
+    async fn should_adopt(&self, states: &MergeStates, plan: &MergePlan) -> Result<bool> {
         // The files of `main` stay its own, and a revert has no other side to take files from.
         // The target's tables and columns keep their IDs, so the source's files must have those.
-        let has_common_ids = states.source.schema == *states.source.get_stored_schema();
-        let given_side = self.page.position.and_then(|position| position.kept_side);
-        if may_adopt
-            && has_common_ids
-            && plan.kind == CommitKind::Merge
-            && self.options.branch != MAIN_BRANCH
-            && given_side != Some(KeptSide::Target)
+        if self.options.branch == MAIN_BRANCH
+            || plan.kind != CommitKind::Merge
+            || states.source.schema != *states.source.get_stored_schema()
         {
-            let target_side = open_changes(KeptSide::Source).await?;
-            if given_side.is_some() || has_fewer_changes(&target_side, &side).await? {
-                plan.outcome.tables.extend(side.list_changed_tables().await?);
-                return Ok(target_side);
-            }
+            return Ok(false);
         }
-        Ok(side)
+        if let Some(side) = self.page.position.and_then(|position| position.kept_side) {
+            return Ok(side == KeptSide::Source);
+        }
+        let open_changes =
+            |side| states.open_changes(&self.database, (&plan.schema, &plan.policy), side);
+        let source_changes = open_changes(KeptSide::Target).await?;
+        has_fewer_changes(&open_changes(KeptSide::Source).await?, &source_changes).await
     }
 
     /// Returns an empty collection that lists the requested page of the conflicts of `plan`.
@@ -221,21 +260,19 @@ impl Merge {
     }
 
     /// Opens the three states in the IDs of the target, and returns them with a plan that changes nothing yet.
-    async fn open_states(&self) -> Result<(MergeStates, MergePlan)> {
+    async fn open_states(&self, version: Option<u64>) -> Result<(MergeStates, MergePlan)> {
         let (database, branch) = (&self.database, &self.options.branch);
         let translator = &mut IdTranslator::default();
         let mut table_ancestry = TableAncestryUpdate::default();
         let (states, kind, source, ancestor_updates) = match &self.source {
-            MergeSource::Branch { name, version, tables } => {
-                let version = &self.page.position.map(|it| it.source_version).or(*version);
-                let ([mut target, mut source], comparison) =
-                    self.open_sides(name, *version).await?;
+            MergeSource::Branch { name, tables, .. } => {
+                let ([mut target, mut source], comparison) = self.open_sides(name, version).await?;
                 let (common, mut updates) = (comparison.common.clone(), comparison.into_updates());
                 database.check_common_history([&target, &source]).await?;
                 database.identify_ancestors(&source, &target, &mut updates).await?;
                 target.translate_ids(translator);
                 source.translate_ids(translator);
-                let base = self.open_base([&target, &source], *version, common, translator).await?;
+                let base = self.open_base([&target, &source], version, common, translator).await?;
                 database.check_bases(base.list_states(), [&target, &source]).await?;
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };
@@ -297,18 +334,19 @@ impl Merge {
         Ok((states, plan))
     }
 
-    /// `None` for a revert.
-    pub(super) fn get_source_branch(&self) -> Option<&str> {
-        match &self.source {
-            MergeSource::Branch { name, .. } => Some(name),
-            MergeSource::Revert(_) => None,
-        }
+    /// Returns the version of the source that the request or its cursor names.
+    fn get_source_version(&self) -> Option<u64> {
+        let requested_version = match self.source {
+            MergeSource::Branch { version, .. } => version,
+            MergeSource::Revert(version) => Some(version),
+        };
+        self.page.position.map(|position| position.source_version).or(requested_version)
     }
 
     /// Returns the branches and versions that a page of conflicts compares.
     fn list_page_commits(&self, versions: [u64; 2]) -> Result<[(Branch, u64); 2]> {
         let target = &self.options.branch;
-        let source = self.get_source_branch().unwrap_or(target);
+        let source = self.source.get_branch().unwrap_or(target);
         let database = &self.database;
         Ok([
             (database.get_branch(target)?, versions[0]),

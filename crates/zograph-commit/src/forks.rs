@@ -4,18 +4,19 @@
 //! the branch. That placement is a hint: any process makes its own if it gets no answer.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use zograph_store::boxed_future;
 use zograph_table::FileNamer;
 
-use crate::fork_points::{DeltaStack, ForkPoint, RowKey};
+use crate::fork_points::{DeltaStack, ForkPoint, RowKey, RunningFork};
 use crate::format::{BulkEdit, Checkpoint, CheckpointTree, Head, LogState, OrderedRun};
 use crate::operations::{PinOperation, Request};
 use crate::peer::{BASE_TIMEOUT, PeerRequest, PeerResponse};
-use crate::{Branch, ErrorCode, Pin, PinHolder, Result, Snapshot};
+use crate::{Branch, Error, ErrorCode, Pin, PinHolder, Result, Snapshot};
 
 /// Enough to write the largest memtables. A committer that is cut off from the store answers pings.
 const COMMITTER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,7 +24,35 @@ const COMMITTER_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a fork starts again because a collector has raised the bounds past its fork point.
 const MAX_RETRY_COUNT: usize = 8;
 
+/// A fork that starts after this wait still has over half of the request timeout.
+pub(crate) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Hedges and probes save a fork less than this time, so one that has queued for longer sends none.
+const MAX_URGENT_WAIT: Duration = Duration::from_millis(100);
+
 impl Branch {
+    /// Waits until this branch may be created. Both this process and the committer of `main`, which
+    /// every creation needs, pace the forks; a committer that does not answer paces none.
+    #[boxed_future]
+    pub async fn admit_creation(&self, main: &Branch) -> Result<RunningFork> {
+        let (pacer, start) = (&main.0.fork_points.pacer, Instant::now());
+        let fork = pacer.register_local_fork();
+        let admission = async {
+            if fork.is_in_local_burst() {
+                pacer.wait_for_start().await;
+            }
+            if let Some(stored) = main.0.heads.get_latest() {
+                main.call_reachable_committer(&stored.head, PeerRequest::AdmitFork).await;
+            }
+        };
+        if timeout(ADMISSION_TIMEOUT, admission).await.is_err() {
+            let message = format!("the fork waited {ADMISSION_TIMEOUT:?} for other forks");
+            return Err(Error::new(ErrorCode::Throttled, message));
+        }
+        self.0.heads.has_queued_creation.store(start.elapsed() > MAX_URGENT_WAIT, Relaxed);
+        Ok(fork)
+    }
+
     /// Pins the fork point of `version`, or one that has every commit acknowledged before this call.
     /// It includes the rows at `keys`. Runs `work` while the pin is being committed.
     pub async fn pin_fork_point<F: Future>(
@@ -106,11 +135,12 @@ impl Branch {
     ) -> Result<Arc<ForkPoint>> {
         let stored = self.retry_read(|| self.0.peers.read_shared_head()).await?;
         let head = &stored.ok_or_else(|| self.create_not_found_error())?.head;
+        let request =
+            PeerRequest::CreateForkPoint { min_position: head.state.position, keys: keys.to_vec() };
         // The replay of an earlier version would take the committer's time and memory.
         if version.is_none()
-            && self.0.peers.can_reach_committer(head)
-            && let Ok(Some(point)) =
-                timeout(COMMITTER_TIMEOUT, self.request_fork_point(head, keys)).await
+            && let Ok(Some(PeerResponse::ForkPoint(point))) =
+                timeout(COMMITTER_TIMEOUT, self.call_reachable_committer(head, request)).await
         {
             return Ok(point);
         }
@@ -133,23 +163,23 @@ impl Branch {
     }
 
     /// Returns `None` if the committer of `head` fails, or stops answering pings.
-    async fn request_fork_point(&self, head: &Head, keys: &[RowKey]) -> Option<Arc<ForkPoint>> {
-        let peers = &self.0.peers;
+    async fn call_reachable_committer(
+        &self,
+        head: &Head,
+        request: PeerRequest,
+    ) -> Option<PeerResponse> {
+        let (peers, start) = (&self.0.peers, Instant::now());
         let wait_for_failure = async {
             while peers.can_reach_committer(head) {
+                // Thousands of forks may wait for seconds.
+                sleep(BASE_TIMEOUT.max(start.elapsed() / 2)).await;
                 peers.ping_committer(head);
-                sleep(BASE_TIMEOUT / 2).await;
             }
         };
-        let request =
-            PeerRequest::CreateForkPoint { min_position: head.state.position, keys: keys.to_vec() };
         tokio::select! {
             biased;
-            response = peers.call_committer(head, request) => match response?.ok()? {
-                PeerResponse::ForkPoint(point) => Some(point),
-                _ => None,
-            },
             () = wait_for_failure => None,
+            response = peers.call_committer(head, request) => response?.ok(),
         }
     }
 

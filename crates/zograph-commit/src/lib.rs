@@ -80,7 +80,7 @@ pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::{Evaluator, PrefetchMode};
-pub use fork_points::ForkPoint;
+pub use fork_points::{ForkPoint, RunningFork};
 pub use format::{
     BulkEdit, CATALOG_TREE, Claim, DatabaseId, JobId, JobProgress, LogEntry, MAX_TREE_COUNT, Pin,
     PinHolder, Receipt, Rewrite, compute_digest,

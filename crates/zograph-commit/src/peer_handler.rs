@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
+use crate::forks::ADMISSION_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
 use crate::peer::{Envelope, FailureDetector, PeerRequest, PeerResponse, SUBSCRIPTION_DURATION};
 use crate::{Branch, Result};
@@ -145,6 +146,11 @@ async fn answer_as_committer(
                 true => PeerResponse::Acknowledged,
                 false => PeerResponse::Busy,
             }
+        }
+        PeerRequest::AdmitFork => {
+            // After the timeout, the sender has refused the fork.
+            _ = timeout(ADMISSION_TIMEOUT, branch.0.fork_points.pacer.wait_for_start()).await;
+            PeerResponse::Acknowledged
         }
         PeerRequest::CreateForkPoint { min_position, keys } => {
             PeerResponse::ForkPoint(branch.create_latest_fork_point(min_position, &keys).await?)

@@ -8,7 +8,7 @@ use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions, Task, boxed_future};
 
 use crate::response_memory::get_request_memory;
-use crate::{PayloadEvaluator, RowRights, fork_limiter::ForkLimiter, forwarding};
+use crate::{PayloadEvaluator, RowRights, forwarding};
 
 /// A handle to one database. Clones share their caches and connections.
 ///
@@ -22,7 +22,6 @@ pub struct Database {
     pub(crate) job_wait_timeout: Option<Duration>,
     pub(crate) read_filter: Option<Arc<ReadFilter>>,
     row_rights: Option<Arc<FindRowRights>>,
-    pub(crate) fork_limiter: Arc<ForkLimiter>,
 }
 
 /// Returns whether a branch, given by name, may be read.
@@ -74,7 +73,6 @@ impl Database {
             job_wait_timeout: None,
             read_filter: None,
             row_rights: None,
-            fork_limiter: Arc::default(),
         }
     }
 

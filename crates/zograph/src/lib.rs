@@ -29,7 +29,6 @@ pub mod branches;
 mod counts;
 mod cursor;
 mod database;
-mod fork_limiter;
 mod forwarding;
 mod history;
 mod json_shape;

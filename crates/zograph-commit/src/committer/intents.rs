@@ -14,8 +14,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 use zograph_store::{StoreError, Task, encode_tagged};
 
-use super::Committer;
 use super::sequencer::Group;
+use super::{Committer, Speculation};
 use crate::format::BLOCKING_BATCH_BYTES;
 use crate::format::{AttemptId, Reply};
 use crate::format::{Batch, EncodedBatch, Epoch, Head, Intent, IntentRef};
@@ -413,11 +413,13 @@ impl IntentPipeline {
         let byte_count: usize =
             self.batches.range(indexes.clone()).map(|batch| batch.byte_count).sum();
         let transfer_time = estimate_transfer_time(byte_count);
+        let speculation = committer.get_speculation();
         let mut repeat_delay = committer.scope.estimate_put_latency();
-        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES || committer.saves_requests()
+        if self.next_number == 0 && byte_count < MAX_EARLY_HEDGE_BYTES
+            || speculation == Speculation::Minimal
         {
             // The first batch is often the only one, and then no later intent repeats it.
-            repeat_delay = committer.get_hedge_delay(repeat_delay);
+            repeat_delay = speculation.get_hedge_delay(&committer.scope);
         }
         let backoff = 1 << self.batches[last_index].put_count.min(8);
         let repeat_at = now + transfer_time + (repeat_delay * backoff).min(MAX_REPEAT_DELAY);
@@ -437,7 +439,7 @@ impl IntentPipeline {
         let is_fork = self.next_number == 0
             && shared_batches[0].batch.previous_position == 0
             && !self.committer.heads.is_main();
-        if is_duplicated || is_fork {
+        if is_duplicated || is_fork && speculation == Speculation::Full {
             self.start_intent(shared_batches.clone(), time_ms, byte_count);
         }
         self.start_intent(shared_batches, time_ms, byte_count);

@@ -41,7 +41,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use zograph_store::{CommitterTimes, Priority, QueueLimits, WorkContext, WorkQueue};
 
-pub(crate) use quiet::starts_quiet_epoch;
+pub(crate) use quiet::{Speculation, starts_quiet_epoch};
 pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
 
 use crate::context::BranchScope;
@@ -374,7 +374,8 @@ impl Committer {
 
     fn get_publish_options(&self) -> PublishOptions {
         let options = self.scope.context.options.publishing;
-        PublishOptions { probes_head: options.probes_head && !self.saves_requests(), ..options }
+        let probes_head = options.probes_head && self.get_speculation() == Speculation::Full;
+        PublishOptions { probes_head, ..options }
     }
 
     /// Whether the epoch has had one request and is unlikely to get another.

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::Committer;
 use super::maintenance::is_idle;
+use crate::context::BranchScope;
 use crate::format::{Head, Role};
 use crate::heads::HeadTracker;
 
@@ -52,6 +53,36 @@ pub(crate) fn starts_quiet_epoch(heads: &HeadTracker, previous: &Head) -> bool {
         && is_idle(previous, heads.scope.store())
 }
 
+/// How many store requests an epoch spends on probes and hedges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Speculation {
+    Full,
+    /// The head is not probed, and only slow puts are hedged.
+    Minimal,
+}
+
+impl Speculation {
+    /// In a quiet epoch, no other commit shares the cost. A creation still pays it, because it ends a
+    /// longer series of round trips.
+    pub(crate) fn choose(heads: &HeadTracker, is_quiet: bool) -> Self {
+        let is_live = || heads.get_latest().is_some_and(|it| it.head.state.control.is_live);
+        match is_quiet && (heads.has_queued_creation.load(Relaxed) || is_live()) {
+            true => Self::Minimal,
+            false => Self::Full,
+        }
+    }
+
+    /// The time after which a swap, or a put that no later intent repeats, is hedged.
+    pub(crate) fn get_hedge_delay(self, scope: &BranchScope) -> Duration {
+        let put_latency = scope.estimate_put_latency();
+        let delay = scope.context.swap_hedge_delay.get_delay(put_latency);
+        match self {
+            Self::Full => delay,
+            Self::Minimal => delay.max(put_latency.mul_f64(QUIET_HEDGE_DELAY)),
+        }
+    }
+}
+
 impl Committer {
     pub(super) fn is_quiet(&self) -> bool {
         self.quiet.is_quiet.load(Relaxed)
@@ -62,19 +93,8 @@ impl Committer {
         self.is_quiet() && self.count_pending() == 0
     }
 
-    /// Whether the head is not probed, and only slow puts are hedged. No other commit shares the cost
-    /// of those requests. A creation still pays it, because it ends a longer series of round trips.
-    pub(super) fn saves_requests(&self) -> bool {
-        self.is_quiet() && self.heads.get_latest().is_some_and(|it| it.head.state.control.is_live)
-    }
-
-    /// The time after which a swap, or the first put of the epoch, is hedged.
-    pub(super) fn get_hedge_delay(&self, put_latency: Duration) -> Duration {
-        let delay = self.scope.context.swap_hedge_delay.get_delay(put_latency);
-        match self.saves_requests() {
-            true => delay.max(put_latency.mul_f64(QUIET_HEDGE_DELAY)),
-            false => delay,
-        }
+    pub(super) fn get_speculation(&self) -> Speculation {
+        Speculation::choose(&self.heads, self.is_quiet())
     }
 
     pub(super) fn end_quiet_period(&self) {

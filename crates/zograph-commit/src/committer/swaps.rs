@@ -130,7 +130,7 @@ impl SwapSender {
         round.swap_count += 1;
         // The first hedges are evenly spaced, and then the delay grows exponentially.
         let backoff = ((now - round.start) / 2).min(MAX_BACKOFF);
-        let hedge_delay = committer.get_hedge_delay(put_latency).max(backoff);
+        let hedge_delay = committer.get_speculation().get_hedge_delay(scope).max(backoff);
         round.retry_at = now + hedge_delay.min(MAX_RETRY_DELAY);
         let is_hedging = is_urgent && now >= self.hedging_resumes_at;
         round.next_swap_at = if is_hedging { round.retry_at } else { now + MAX_RETRY_DELAY };

@@ -5,6 +5,7 @@
 //! See `journal/fork-points.md`.
 
 mod deltas;
+mod pacer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::sync::Mutex;
 use zograph_table::{FileId, Run, TreeId};
 
 pub(crate) use self::deltas::DeltaStack;
+pub use self::pacer::RunningFork;
 use crate::format::{CommitId, StoredHead};
 
 /// A tree, and a key in it.
@@ -48,6 +50,7 @@ pub(crate) struct ForkPointCache {
     pub(crate) latest: Mutex<LatestForkPoint>,
     /// Forks that name a version do not delay the others.
     pub(crate) named_version: Mutex<DeltaStack>,
+    pub(crate) pacer: pacer::ForkPacer,
 }
 
 #[derive(Default)]

@@ -6,7 +6,7 @@ mod integrity;
 mod recovery;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +45,8 @@ pub(crate) struct HeadTracker {
     polls: Coalescer,
     last_read_latency: Mutex<Duration>,
     marker_put: OnceCell<()>,
+    /// Whether the fork that creates this branch has waited for others, which its hedges would delay.
+    pub(crate) has_queued_creation: AtomicBool,
     /// The sequence of the last epoch for which the entry in the catalog is known to be active.
     activated_sequence: AtomicU64,
     activation_lock: tokio::sync::Mutex<()>,
@@ -62,6 +64,7 @@ impl HeadTracker {
             polls,
             last_read_latency,
             marker_put,
+            has_queued_creation: AtomicBool::new(false),
             activated_sequence: AtomicU64::new(0),
             activation_lock: tokio::sync::Mutex::new(()),
         })

@@ -47,6 +47,8 @@ pub(crate) enum PeerRequest {
         demand: Demand,
     },
     Ping,
+    /// Is answered when the sender may start a fork.
+    AdmitFork,
     /// Asks for the newest head that the committer has seen.
     ReadHead {
         known_sequence: u64,

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{ETag, SwapOutcome, compute_backoff};
 
 use super::Router;
-use crate::committer::{Committer, starts_quiet_epoch};
+use crate::committer::{Committer, Speculation, starts_quiet_epoch};
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::{POLL_INTERVAL, Recovery};
@@ -208,7 +208,8 @@ impl Router {
             let expected = known.or(observed).map(|stored| &stored.etag);
             // Many processes may contend for an existing head, and a store may fail overlapping swaps.
             let min_delay = put_latency * u32::from(observed.is_some() || try_index > 0);
-            let hedge_delay = self.scope.context.swap_hedge_delay.get_delay(put_latency);
+            let hedge_delay =
+                Speculation::choose(&self.heads, head.is_quiet).get_hedge_delay(&self.scope);
             let swaps = self.race_swaps(&head, &bytes, expected, hedge_delay.max(min_delay));
             let _ = timeout(put_latency * 3 * (try_index + 1), swaps).await;
             let latest = match self.heads.has_advanced(head.sequence - 1) {
@@ -281,7 +282,7 @@ impl Router {
             _ = responses.recv() => {}
             () = self.heads.wait_for_sequence(head.sequence) => {}
             () = hedge => {}
-            () = probes, if options.probes_head => {}
+            () = probes, if options.probes_head && !self.heads.has_queued_creation.load(Ordering::Relaxed) => {}
         }
     }
 

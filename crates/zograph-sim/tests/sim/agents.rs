@@ -117,7 +117,6 @@ fn the_branch_of_an_agent_costs_at_most_70_requests_beside_a_busy_main() {
             };
             let agents = (0..agent_count).map(|index| run_agent(&cluster, index));
             futures::join!(write_main, join_all(agents));
-            println!("{counts:?}");
             totals.push(sum_requests(&counts));
         }
         let request_count = (totals[1] - totals[0]) / AGENT_COUNT;
@@ -147,7 +146,6 @@ fn a_commit_on_a_quiet_fork_needs_no_claim_and_no_listing() {
         }
         latencies.sort_unstable();
         let p99_ms = latencies[latencies.len() * 99 / 100];
-        println!("{counts:?} {} {p99_ms}", latencies[500]);
         assert!(p99_ms <= 300, "{p99_ms} ms");
         assert!(sum_requests(&counts) <= 3 * latencies.len(), "{counts:?}");
         sleep(Duration::from_secs(65)).await;

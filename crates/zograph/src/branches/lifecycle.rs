@@ -170,8 +170,8 @@ impl Database {
         };
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
-        let _permit = self.fork_limiter.acquire_permit().await?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
+        let _running_fork = handle.admit_creation(&self.get_branch(MAIN_BRANCH)?).await?;
         let head_read = handle.prefetch_unused_head().shared();
         let claim = async {
             head_read.clone().await?;

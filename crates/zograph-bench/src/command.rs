@@ -5,8 +5,8 @@ use anyhow::Result;
 use crate::check::{CheckOptions, run_check};
 use crate::report::Report;
 use crate::scenarios::{
-    active_branches, branches, bulk, cold_start, commits, compaction, day, naive, neighbours,
-    populate, read_mix, reads,
+    active_branches, branches, bulk, cold_start, commits, compaction, day, fork_load, naive,
+    neighbours, populate, read_mix, reads,
 };
 use crate::versions;
 
@@ -46,6 +46,8 @@ enum Command {
     Branches(branches::BranchesOptions),
     /// Commits and reads on many of a larger number of branches at once.
     ActiveBranches(active_branches::ActiveBranchesOptions),
+    /// Open-loop forks, reads and commits on them, and small merges, beside a busy `main`.
+    ForkLoad(fork_load::ForkLoadOptions),
     /// Bulk loads under commits.
     Load(bulk::LoadOptions),
     /// Saves the generated graph in a directory, for `--dataset-dir`.
@@ -80,6 +82,7 @@ impl Arguments {
             Command::Idle(options) => branches::run_idle(options).await,
             Command::Branches(options) => branches::run_branches(options).await,
             Command::ActiveBranches(options) => active_branches::run_active_branches(options).await,
+            Command::ForkLoad(options) => fork_load::run_fork_load(options).await,
             Command::Load(options) => bulk::run_load(options).await,
             Command::Populate(options) => populate::run_populate(options).await,
             Command::Import(options) => bulk::run_import(options).await,

@@ -26,6 +26,13 @@ impl Report {
         self.figures.push((name.into(), value.into()));
     }
 
+    /// Adds the figures of `other`, each with `prefix` before its name.
+    pub(crate) fn add_prefixed_figures(&mut self, prefix: &str, other: Self) {
+        for (name, value) in other.figures {
+            self.add(format!("{prefix}{name}"), value);
+        }
+    }
+
     /// Adds a rounded measurement. JSON has no infinity, so that becomes the string `inf`.
     pub(crate) fn add_number(&mut self, name: impl Into<String>, value: f64) {
         if value.is_infinite() {

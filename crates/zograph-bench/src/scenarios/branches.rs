@@ -1,6 +1,7 @@
 //! Forks, merges, and the first request to an idle branch.
 
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -21,8 +22,8 @@ use crate::workload::{Change, Write, WriteKind};
 const SETUP_CONCURRENCY: usize = 32;
 const MEASUREMENT_CONCURRENCY: usize = 4;
 
-/// An idle committer has given up its role by then, so that all its requests are counted.
-const RELEASE_DELAY: Duration = Duration::from_secs(4);
+/// By then an idle committer has made all its requests, except the swap that gives up a quiet role.
+const SETTLING_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, clap::Args)]
 pub(crate) struct BranchesOptions {
@@ -47,8 +48,8 @@ pub(crate) struct IdleOptions {
     /// Measured writes, and measured status calls. Each goes to a branch of its own.
     #[arg(long = "requests", default_value_t = 200)]
     request_count: usize,
-    /// Seconds without traffic before the first measured request.
-    #[arg(long, default_value = "30", value_parser = parse_seconds)]
+    /// Seconds without traffic before the first measured request. After 60, the branches have no committer.
+    #[arg(long, default_value = "65", value_parser = parse_seconds)]
     idle: Duration,
     #[command(flatten)]
     session: SessionOptions,
@@ -56,19 +57,28 @@ pub(crate) struct IdleOptions {
 
 /// A fork of `main`, and the server that has received all requests for it so far.
 pub(super) struct Fork {
-    name: String,
+    pub name: String,
+    allowed_source_versions: RangeInclusive<u64>,
     policy: RetryPolicy,
     pub creation: Sample<bool>,
 }
 
 impl Fork {
-    /// Forks the latest version of `main`.
+    /// Forks the latest version of `main`, and checks one read of the fork.
     pub(super) async fn create(session: &Session) -> Result<Self> {
+        let fork = Self::send_creation(session).await?;
+        let source_version = fork.read_source_version(session).await?;
+        let group = session.choose_group(ReadKind::Mixed, false, session.generate_seed());
+        session.record_rows(group, source_version, &fork.read_rows(session, group).await?);
+        Ok(fork)
+    }
+
+    pub(super) async fn send_creation(session: &Session) -> Result<Self> {
         let seed = session.generate_seed();
         let name = format!("fork-{seed:016x}");
         let first_server = Some(seed as usize % session.cluster().get_server_count());
         let policy = RetryPolicy { first_server, ..RetryPolicy::default() };
-        let allowed_versions = session.get_allowed_versions(None);
+        let allowed_source_versions = session.get_allowed_versions(None);
         let body = encode_body(&json!({"branch": name, "source": "main", "write_id": "fork"}));
         let create = async {
             let exchange = session.api.send(Method::POST, "/v1/branches", body, policy).await;
@@ -78,19 +88,20 @@ impl Fork {
             Ok(())
         };
         let creation = measure(Instant::now(), create).await.require_success()?;
-        let fork = Self { name, policy, creation };
+        Ok(Self { name, allowed_source_versions, policy, creation })
+    }
 
-        let path = format!("/v1/log?branch={}", fork.name);
+    /// Reads from the log which version of `main` was forked, and checks that it was the latest.
+    pub(super) async fn read_source_version(&self, session: &Session) -> Result<u64> {
+        let (allowed_versions, policy) = (&self.allowed_source_versions, self.policy);
+        let path = format!("/v1/log?branch={}", self.name);
         let log: Value =
             session.api.send(Method::GET, &path, Default::default(), policy).await.parse()?;
         let source_version = log["commits"][0]["source_version"].as_u64();
         let source_version = source_version.filter(|version| allowed_versions.contains(version));
-        let source_version = source_version.with_context(|| {
+        source_version.with_context(|| {
             format!("the fork's source version is not in {allowed_versions:?}: {log}")
-        })?;
-        let group = session.choose_group(ReadKind::Mixed, false, seed);
-        session.record_rows(group, source_version, &fork.read_rows(session, group).await?);
-        Ok(fork)
+        })
     }
 
     async fn read_rows(&self, session: &Session, group: Group) -> Result<Vec<JsonRow>> {
@@ -242,7 +253,7 @@ pub(crate) async fn run_idle(options: IdleOptions) -> Result<Report> {
         let meter = Meter::start(session.cluster()).await;
         let (writes, statuses): (Vec<_>, Vec<_>) =
             tokio::try_join!(writes.try_collect(), statuses.try_collect())?;
-        tokio::time::sleep(RELEASE_DELAY).await;
+        tokio::time::sleep(SETTLING_DELAY).await;
         meter.finish(session.cluster(), "request", forks.len(), report).await;
         report.add_latency("idle_write", &writes);
         report.add_latency("idle_status", &statuses);

@@ -8,6 +8,7 @@ pub(crate) mod commits;
 pub(crate) mod compaction;
 pub(crate) mod day;
 mod failover;
+pub(crate) mod fork_load;
 pub(crate) mod naive;
 pub(crate) mod neighbours;
 mod overload;
@@ -91,18 +92,27 @@ async fn run_under_commits(
         warm_up(session, kind, rate, 0.0, DEFAULT_WARM_UP).await;
     }
     let mut report = Report::default();
-    let schedule = session.create_schedule(rate, UNLIMITED_DURATION);
-    let stop_guard = schedule.stop.clone().drop_guard();
-    let run_work = async {
-        let _stop_guard = stop_guard;
-        work(&mut report).await
-    };
-    let (result, writes) =
-        tokio::join!(run_work, session.run_writes(kind, schedule, RetryPolicy::default()));
+    let (result, writes) = run_beside_commits(session, kind, rate, work(&mut report)).await;
     // The answers so far are still worth verifying.
     report.violations.extend(result.err().map(|error| format!("failed operation: {error:#}")));
     add_writes(&mut report, "commit", &writes);
     session.finish(report).await
+}
+
+/// Returns the output of `work`, and the commits that were sent to `main` until it ended.
+async fn run_beside_commits<T>(
+    session: &Arc<Session>,
+    kind: WriteKind,
+    rate: f64,
+    work: impl Future<Output = T>,
+) -> (T, Vec<Sample<WriteResult>>) {
+    let schedule = session.create_schedule(rate, UNLIMITED_DURATION);
+    let stop_guard = schedule.stop.clone().drop_guard();
+    let run_work = async {
+        let _stop_guard = stop_guard;
+        work.await
+    };
+    tokio::join!(run_work, session.run_writes(kind, schedule, RetryPolicy::default()))
 }
 
 /// Reports a stream of commits under `name`.

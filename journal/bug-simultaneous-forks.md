@@ -7,11 +7,8 @@
 **Cause.** Each process limited its own forks to four, which is 400 at once. The committer paced only the loads of its log, and not
 those that it could serve from memory.
 
-**Fix.** A fork first asks the committer of its source, which paces forks together with loads while the branch has 8 or more commits a
-second.
+**First fix.** The committer of a busy source admitted at most 36 forks a second. That was too few, and commits were still delayed.
 
-**Cost.** One more peer call for a fork. A busy branch gives at most 36 forks a second, and 9 while calls to its committer queue.
+**Fix.** Forks cost less, and start as fast as cores are idle. See [fork-pacing.md](fork-pacing.md).
 
-**Test.** `only_the_committer_of_a_busy_branch_paces_its_forks`.
-
-**Expected to fail.** `test_simultaneous_forks_do_not_delay_commits` shows what remains.
+**Tests.** `simultaneous_forks_finish_soon_and_do_not_delay_commits` and `test_simultaneous_forks_do_not_delay_commits`.

@@ -73,7 +73,5 @@ and forks failed. The fork now names the rows that it needs.
 
 ## What remains
 
-- A new branch's committer lists its inbox 14 times before it gives up the role. A creation could instead be the first head itself, with a vacant role.
-- A merge still loads its source on the server that receives it, and replays the log for its base. An adopting merge could use the source's fork point, and
-  the base of a fork could be read from the fork's own first version.
+- The costs of the new branch and of its merges are in [quiet-branches.md](quiet-branches.md), and [fork-pacing.md](fork-pacing.md) replaces the limit on forks per process.
 - A pin kept a whole state for one shared file. [pin-narrowing.md](pin-narrowing.md) has the fix.

@@ -23,7 +23,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A timer can fire this late on an idle core.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-const PAUSE_PER_DELAY: u32 = 16;
+const PAUSE_PER_DELAY: u32 = 12;
 
 /// Leaves about 40 forks a second to a process that other work saturates.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
@@ -98,7 +98,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            duration_ms = measure_burst_ms(fork_count) => assert!(duration_ms > 3000, "{duration_ms}"),
+            duration_ms = measure_burst_ms(fork_count) => assert!(duration_ms > 2000, "{duration_ms}"),
             () = delay_timers => {}
         }
     }

@@ -152,7 +152,6 @@ fn small_answers_delay_neither_commits_nor_lookups() {
 }
 
 #[test]
-#[should_panic(expected = "of Fork in")]
 fn simultaneous_forks_finish_soon_and_do_not_delay_commits() {
     check_scenario(SimultaneousForks);
 }

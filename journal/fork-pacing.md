@@ -1,0 +1,36 @@
+# Bursts of forks
+
+## Problem
+
+Each process ran 4 to 64 forks at once. That is 400 or more on 100 servers, which saturated the cores that they shared and delayed commits by seconds.
+
+## Options
+
+The scenario `simultaneous-forks` sends 1,500 forks within 0.1 s to 100 servers on two cores, beside 100 commits a second whose p90 is about 145 ms. Each row is seed 0.
+All but the first have [quiet epochs](quiet-branches.md).
+
+| Admission | Commit p90, ms | Slowest fork, s |
+|---|--:|--:|
+| A limit in each process | 1,217 | Over 6 |
+| None | Unanswered | Over 6 |
+| A window of 64 forks at the committer of `main` | 285 | Over 6 |
+| A window of 192, and 1.5 ms between starts | 407 | 5.7 |
+| 3.3 ms between starts | 280 | Over 6 |
+| Batches of four, with a pause of 2 times the timer's delay; no probes or early hedges for a fork that has queued | 236 | About 4.3 |
+| The same with 8 times | 224 | About 4.6 |
+| The same with 16 times | Within 1.5 times on eight seeds | Up to 5.05 on eight seeds |
+| The same, but the first 64 forks in each 50 ms are not paced | 227 to 2,804 on eight seeds | Up to 5.6 |
+
+A fixed window or rate cannot suit both this machine and a cluster that needs 500 forks a second, which is 160 in flight. A window also needs a message at the end of each
+fork, and the first version stalled after a takeover, because the old committer no longer accepted those. The delay of a timer needs no state in other processes. The factor is 12.
+
+## Wrong guesses
+
+I let small bursts pass without a timer, to spare steady traffic. But on saturated cores the requests reach the committer slowly, so they never looked like a burst.
+The timer now runs after every batch, and only the pause depends on the length of the queue.
+
+Pacing alone was not enough: even 200 forks a second nearly doubled the p90 while each still sent its probes and hedges.
+
+## What remains
+
+The pacer sees only the cores of the receiving server and of the committer of `main`. A slow store is left to the limits on store requests.

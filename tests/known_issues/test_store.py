@@ -1,6 +1,7 @@
 """Requests that never succeed on a healthy store, and faulty stores that are not detected."""
 
 import asyncio
+import functools
 import re
 
 import pytest
@@ -11,6 +12,7 @@ from support import (
     create_upsert,
     require_status,
     send_small_commit,
+    wait_for_roles,
 )
 
 
@@ -54,30 +56,42 @@ async def test_commit_is_not_lost_if_committer_is_redirected_before_swap(cluster
     await check_redirected_committer(cluster, redirects_intents=False)
 
 
-async def check_redirected_committer(cluster, redirects_intents):
-    """Only the committer's endpoint changes. The client's server still uses the original."""
+async def redirect_server(cluster, redirects_committer, redirects_intents=True):
+    """Returns the committer and another server, after moving the endpoint of one to a copy."""
     copy = await cluster.start_emulator()
-    original = endpoint = next_endpoint = await cluster.start_emulator()
+    original = await cluster.start_emulator()
+    endpoints, next_endpoints, servers, store_ports = [original] * 2, [original] * 2, [], []
 
-    async def forward_request(request):
-        nonlocal endpoint
+    async def forward_request(index, request):
         is_swap = request.method == "PUT" and request.path.endswith("heads/main")
         if is_swap:
             # The other server has the time to look for the intent, as with a real store.
             await asyncio.sleep(0.05)
         if is_swap or redirects_intents:
-            endpoint = next_endpoint
-        return await endpoint.forward_request(request)
+            endpoints[index] = next_endpoints[index]
+        return await endpoints[index].forward_request(request)
 
-    committer = await cluster.start_server(store_port=await cluster.start_proxy(forward_request))
-    server = await cluster.start_server()
-    await committer.commit_mutations(create_table("Item"))
-    for sender in [committer, server] * 3:
+    for index in range(2):
+        store_ports.append(await cluster.start_proxy(functools.partial(forward_request, index)))
+        servers.append(await cluster.start_server(store_port=store_ports[index]))
+    await servers[0].commit_mutations(create_table("Item"))
+    for sender in servers * 3:
         await sender.commit_mutations(create_upsert("Item", 0))
         await asyncio.sleep(0.3)
+    committer_index = servers.index((await wait_for_roles(servers, 0))[0])
+    index = committer_index if redirects_committer else 1 - committer_index
     await copy_objects(original, copy)
-    if not cluster.is_control:
-        next_endpoint = copy
+    if not (cluster.is_control and redirects_committer):
+        next_endpoints[index] = copy
+    if cluster.is_control and not redirects_committer:
+        await servers[index].kill_process()
+        servers[index] = await cluster.start_server(store_port=store_ports[index])
+    return servers[committer_index], servers[1 - committer_index]
+
+
+async def check_redirected_committer(cluster, redirects_intents):
+    """Only the committer's endpoint changes. The client's server still uses the original."""
+    _, server = await redirect_server(cluster, True, redirects_intents)
     acknowledged_count = sum([(await send_small_commit([server])).status == 200 for _ in range(3)])
     reader = await cluster.start_server("--store-only")
     body = await reader.require_success(
@@ -93,20 +107,7 @@ async def check_redirected_committer(cluster, redirects_intents):
 @pytest.mark.known_issue(is_timing_dependent=True)
 async def test_server_that_is_redirected_to_copy_does_not_commit_in_original(cluster):
     """Only the endpoint of the client's server changes. The committer still uses the original."""
-    copy = await cluster.start_emulator()
-    original = endpoint = await cluster.start_emulator()
-    store_port = await cluster.start_store_proxy(lambda *_: endpoint)
-    committer = await cluster.start_server()
-    server = await cluster.start_server(store_port=store_port)
-    await committer.commit_mutations(create_table("Item"))
-    for sender in [committer, server] * 3:
-        await sender.commit_mutations(create_upsert("Item", 0))
-    await asyncio.sleep(0.4)
-    await copy_objects(original, copy)
-    endpoint = copy
-    if cluster.is_control:
-        await server.kill_process()
-        server = await cluster.start_server(store_port=store_port)
+    committer, server = await redirect_server(cluster, redirects_committer=False)
     response = await server.send_commit(create_upsert("Item", 1))
     body = await committer.require_success(
         "POST", "/v1/query", query="MATCH (item:Item) WHERE item.id > 0 RETURN count(*)"

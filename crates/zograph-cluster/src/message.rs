@@ -6,9 +6,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Increment it when a message of any [`Service`] changes. Only members with equal values call
-/// each other.
-pub const PEER_PROTOCOL: u16 = 2;
+/// Increment it when any message between processes changes. Only processes with equal values connect,
+/// and the others reach a committer through the store.
+pub const PEER_PROTOCOL: u16 = 5;
 
 pub(crate) const MAGIC: &[u8] = b"ZOCL";
 

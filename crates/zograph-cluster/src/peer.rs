@@ -50,7 +50,13 @@ impl Peer {
         self.health.lock().failed_at = None;
     }
 
-    pub(crate) fn record_failure(&self) {
+    /// Whether a probe is waiting for its response.
+    pub fn has_pending_probe(&self) -> bool {
+        self.health.lock().is_probed
+    }
+
+    /// Makes the peer unresponsive until its next response.
+    pub fn record_failure(&self) {
         self.health.lock().failed_at.get_or_insert_with(Instant::now);
     }
 

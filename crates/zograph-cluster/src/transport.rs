@@ -53,6 +53,9 @@ pub enum TransportError {
     /// No connection could be established, so the process has probably exited.
     #[error("the peer refused the connection")]
     Refused,
+    /// The process is running, and has another [`PEER_PROTOCOL`](crate::PEER_PROTOCOL).
+    #[error("the peer has another protocol")]
+    Incompatible,
     /// The request may or may not have been delivered.
     #[error("the connection to the peer failed")]
     Failed,

@@ -10,7 +10,6 @@ use zograph_store::{Runtime, Store, boxed_future, decode_object};
 use zograph_table::FileNamer;
 
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
-use crate::followers::Followers;
 use crate::fork_points::ForkPointCache;
 use crate::format::{
     Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE,
@@ -48,7 +47,6 @@ pub(crate) struct Components {
     pub(crate) log: Arc<LogReader>,
     pub(crate) view: Arc<View>,
     pub(crate) router: Arc<Router>,
-    pub(crate) followers: Arc<Followers>,
     pub(crate) read_router: Arc<ReadRouter>,
     pub(crate) reader: Arc<Reader>,
     pub(crate) fork_points: ForkPointCache,
@@ -67,28 +65,12 @@ impl Branch {
         let log = LogReader::new(heads.clone(), peers.clone());
         let view = View::new(heads.clone(), peers.clone(), log.clone());
         let router = Router::new(heads.clone(), peers.clone(), log.clone(), view.clone());
-        let followers = Followers::new(heads.clone(), peers.clone(), view.clone(), router.clone());
-        let read_router = ReadRouter::new(
-            heads.clone(),
-            peers.clone(),
-            view.clone(),
-            router.clone(),
-            followers.clone(),
-        );
+        let read_router =
+            ReadRouter::new(heads.clone(), peers.clone(), view.clone(), router.clone());
         let reader = Reader::new(heads.clone(), peers.clone(), log.clone(), view.clone());
         let fork_points = ForkPointCache::default();
-        let components = Components {
-            scope,
-            heads,
-            peers,
-            log,
-            view,
-            router,
-            followers,
-            read_router,
-            reader,
-            fork_points,
-        };
+        let components =
+            Components { scope, heads, peers, log, view, router, read_router, reader, fork_points };
         Self(Arc::new(components))
     }
 
@@ -117,7 +99,6 @@ impl Branch {
         write.validate().map_err(WriteError::Refused)?;
         // A job that sends its write again is the same request, and its commit is no replay.
         let nonce = write.job.map_or_else(|| self.runtime().generate_u64(), |job| job.0 as u64);
-        self.0.followers.record_write();
         self.send_request(Request::Write { write, nonce }).await
     }
 
@@ -515,6 +496,6 @@ impl Branch {
 
     /// Whether this process applies the log in the background, for reads or as a successor.
     pub(crate) fn is_following(&self) -> bool {
-        self.0.read_router.follower.is_following() || self.0.followers.is_following()
+        self.0.read_router.follower.is_following() || self.0.router.is_successor()
     }
 }

@@ -17,13 +17,12 @@
 //! | `operations` | The kinds of request, and how each is decided |
 //! | `heads` | The head tracker: reads and checks heads |
 //! | `fork_points` | A version as files that forks share |
-//! | `peer` | Calls other processes; the failure detector |
+//! | `peer` | Calls other processes, and tracks whether they answer |
 //! | `log` | Fetches the log, and holds the latest state |
 //! | `upgrade` | Moves a database of an earlier format to this one |
 //! | `replica` | Makes the reads of writes for a committer |
 //! | `committer` | Orders, publishes and checkpoints requests |
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
-//! | `followers` | Appoints the standbys, and takes over as one |
 //! | `read_routing` | Sends reads to replicas, and answers them as one |
 //! | `reader` | Resolves versions |
 //! | `branch`, `peer_handler`, `node`, `read_services`, `members`, `name_catalog`, `listing` | The public handles |
@@ -41,7 +40,6 @@ mod error;
 mod evaluator;
 mod finalization;
 mod flow;
-mod followers;
 mod fork_points;
 mod forks;
 pub mod format;

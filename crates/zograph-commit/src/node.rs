@@ -205,7 +205,14 @@ impl Node {
             return self.answer_service_request(request).await;
         }
         let find_branch = |name: &str| self.find_open_branch(name);
-        peer_handler::handle_request(request, find_branch).await
+        let open_branch = async |name: String, database_id| {
+            let own_id = match self.get_database_id() {
+                Some(own_id) => own_id,
+                None => self.check_database().await.ok()?,
+            };
+            (own_id == database_id).then(|| self.get_branch(&name).ok())?
+        };
+        peer_handler::handle_request(request, find_branch, open_branch).await
     }
 
     /// Lets this node answer reads as a replica. Only the first call has an effect.
@@ -270,7 +277,7 @@ impl Node {
                 statistics.committer_branches.push(branch.name().to_string());
                 statistics.pending_request_count += committer.count_pending() as u64;
                 statistics.compaction_backlog += committer.count_unmerged_runs() as u64;
-                let followers = branch.0.followers.list_successors().into_iter();
+                let followers = branch.0.read_router.describe_successors().into_iter();
                 statistics.followers.extend(followers.map(|it| (branch.name().to_string(), it)));
             } else if branch.is_following() {
                 statistics.followed_branches.push(branch.name().to_string());

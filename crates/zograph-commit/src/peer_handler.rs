@@ -8,12 +8,13 @@ use zograph_store::{decode_object, encode_object};
 
 use crate::forks::ADMISSION_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
-use crate::peer::{Envelope, FailureDetector, PeerRequest, PeerResponse, SUBSCRIPTION_DURATION};
-use crate::{Branch, Result};
+use crate::peer::{Envelope, PeerRequest, PeerResponse};
+use crate::{Branch, DatabaseId, Result};
 
 pub(crate) async fn handle_request(
     message: Bytes,
     find_branch: impl FnOnce(&str) -> Option<Branch>,
+    open_branch: impl AsyncFnOnce(String, DatabaseId) -> Option<Branch>,
 ) -> Bytes {
     let envelope = decode_object::<Envelope>("peer request", &message);
     // A committer holds tens of thousands of these calls, so each keeps as little as it can.
@@ -25,7 +26,14 @@ pub(crate) async fn handle_request(
                     || branch.0.router.role.is_claimed()
                         && branch.0.scope.context.identity.get_database_id() == Some(database_id)
             };
-            match find_branch(&branch).filter(has_database) {
+            let branch = match request {
+                // A replica need not have used the branch before.
+                PeerRequest::Appoint { .. } | PeerRequest::ClaimRole { .. } => {
+                    Box::pin(open_branch(branch, database_id)).await
+                }
+                _ => find_branch(&branch).filter(has_database),
+            };
+            match branch {
                 Some(branch) => answer_request(&branch, epoch, request).await,
                 None => Ok(PeerResponse::NotCommitter),
             }
@@ -44,31 +52,26 @@ async fn answer_request(
     request: PeerRequest,
 ) -> Result<PeerResponse> {
     Ok(match request {
-        PeerRequest::AwaitRoleChange => Box::pin(await_role_change(branch, epoch)).await,
-        PeerRequest::PingStandby => {
-            let get_status = |detector: &FailureDetector, now| {
-                detector.is_standby().then(|| detector.is_responsive(now))
-            };
-            match branch.0.peers.committer.query_detector(epoch, get_status) {
-                Some(is_committer_responsive) => PeerResponse::Watching { is_committer_responsive },
-                None => describe_role_change(branch, epoch),
+        PeerRequest::AwaitRoleChange => {
+            Box::pin(branch.0.router.wait_for_role_change(epoch)).await;
+            describe_role_change(branch, epoch)
+        }
+        PeerRequest::Appoint { bytes, etag } => {
+            branch.0.heads.observe_head_object(bytes, etag, 0)?;
+            match branch.0.router.accept_appointment(epoch) {
+                true => PeerResponse::Acknowledged,
+                false => PeerResponse::Failed,
             }
+        }
+        PeerRequest::ClaimRole { bytes, etag } => {
+            let replaced = Arc::new(StoredHead::decode(branch.name().head_key(), bytes, etag)?);
+            branch.0.heads.observe_head(replaced.clone(), 0)?;
+            Box::pin(branch.0.router.acquire_role(Some(replaced))).await?;
+            let stored = branch.0.heads.get_known_head()?;
+            PeerResponse::Head(stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
         request => return answer_as_committer(branch, epoch, request).await,
     })
-}
-
-async fn await_role_change(branch: &Branch, epoch: Epoch) -> PeerResponse {
-    let wait = async {
-        match branch.0.router.role.find_committer(epoch).await {
-            Some(committer) => committer.wait_for_end().await,
-            None => branch.0.followers.wait_for_successor(epoch).await,
-        }
-    };
-    match timeout(SUBSCRIPTION_DURATION, wait).await {
-        Ok(()) => describe_role_change(branch, epoch),
-        Err(_) => PeerResponse::Acknowledged,
-    }
 }
 
 /// The newest head, if `epoch` has ended in it.
@@ -89,16 +92,12 @@ async fn answer_as_committer(
     let Some(committer) = branch.0.router.role.find_committer(epoch).await else {
         return Ok(PeerResponse::NotCommitter);
     };
-    let coordinator = &branch.0.followers.coordinator;
+    let router = &branch.0.router;
     Ok(match request {
         PeerRequest::Submit(attempt) => {
             committer.record_network_request();
-            // The standbys would repeat the gets that the backlog waits for. A successor of a
-            // committer that delegates its reads finds the replicas warm.
-            if !committer.has_cold_backlog() && !committer.is_delegating_reads() {
-                coordinator.sample_attempt(&attempt);
-            }
-            committer.yield_to_standby().await;
+            router.sample_attempt(&committer, &attempt);
+            committer.yield_to_successor().await;
             match committer.submit(attempt).await {
                 Some(((reply, credit), times)) => PeerResponse::Reply {
                     reply,
@@ -106,6 +105,7 @@ async fn answer_as_committer(
                     credit,
                     times,
                     resumption_sequence: committer.resumptions.get_applied_sequence(),
+                    successors: router.list_successors(),
                 },
                 None => PeerResponse::NotCommitter,
             }
@@ -159,16 +159,15 @@ async fn answer_as_committer(
             branch.0.heads.observe_head_object(bytes, etag, 0)?;
             PeerResponse::Acknowledged
         }
-        PeerRequest::ReadRoster(applicant) => {
-            PeerResponse::Roster(coordinator.answer_applicant(&committer, Some(applicant)), None)
+        PeerRequest::AwaitHeartbeat { address, version, known_sequence } => {
+            branch.0.read_router.record_successor_version(address.clone(), version);
+            PeerResponse::Heartbeat(
+                router.create_heartbeat(&committer, &address, known_sequence).await,
+            )
         }
-        PeerRequest::Heartbeat(report) => {
-            let (roster, briefing) = coordinator.answer_report(&committer, &report);
-            if let Some(briefing) = &briefing {
-                committer.record_standby_call(briefing.heartbeat.commits_per_s);
-            }
-            PeerResponse::Roster(roster, briefing)
-        }
-        PeerRequest::PingStandby | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
+        PeerRequest::ReadSuccessors => PeerResponse::Successors(router.list_successors()),
+        PeerRequest::Appoint { .. }
+        | PeerRequest::ClaimRole { .. }
+        | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })
 }

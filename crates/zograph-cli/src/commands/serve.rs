@@ -90,6 +90,9 @@ pub(super) fn resolve_address(text: &str) -> io::Result<SocketAddr> {
 
 fn parse_zone(text: &str) -> Result<String, String> {
     const MAX_ZONE_BYTES: usize = 64;
+    if text.contains(char::is_control) {
+        return Err("a zone must have no control character".to_owned());
+    }
     match text.len() {
         1..=MAX_ZONE_BYTES => Ok(text.to_owned()),
         length => Err(format!("a zone must have 1 to {MAX_ZONE_BYTES} bytes, not {length}")),

@@ -384,7 +384,8 @@ impl Committer {
     }
 
     fn is_contended(&self) -> bool {
-        self.routes.lock().is_contended()
+        // The sender of a lone request has asked for this epoch, and no other process waits.
+        !self.has_lone_request() && self.routes.lock().is_contended()
     }
 }
 

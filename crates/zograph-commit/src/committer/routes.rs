@@ -20,11 +20,11 @@ const MIN_STORE_COUNT: u32 = 8;
 /// sees only the backlog of its own side, which is no evidence that it ever served most senders.
 const SETTLING_PERIOD: Duration = Duration::from_secs(3);
 
-/// Fewer expected requests are no evidence, and leave gaps in which the standby's swap succeeds.
+/// Fewer expected requests are no evidence, and leave gaps in which a successor's swap succeeds.
 const MIN_EXPECTED_COUNT: f64 = 16.0;
 
-/// What has happened since the standby last asked for a heartbeat.
-struct StandbyCall {
+/// What has happened since a successor last asked for a heartbeat.
+struct HeartbeatCall {
     time: Instant,
     commits_per_s: u32,
     request_count: u32,
@@ -32,7 +32,7 @@ struct StandbyCall {
 
 #[derive(Default)]
 pub(super) struct RouteMonitor {
-    standby_call: Option<StandbyCall>,
+    heartbeat_call: Option<HeartbeatCall>,
     settles_at: Option<Instant>,
     last_request: Option<Instant>,
     window_start: Option<Instant>,
@@ -83,17 +83,17 @@ impl RouteMonitor {
 }
 
 impl Committer {
-    pub(crate) fn record_standby_call(&self, commits_per_s: u32) {
-        let call = StandbyCall { time: Instant::now(), commits_per_s, request_count: 0 };
-        self.routes.lock().standby_call = Some(call);
+    pub(crate) fn record_heartbeat_call(&self, commits_per_s: u32) {
+        let call = HeartbeatCall { time: Instant::now(), commits_per_s, request_count: 0 };
+        self.routes.lock().heartbeat_call = Some(call);
     }
 
-    /// Delays a request while the standby and most senders have fallen silent together. The standby
+    /// Delays a request while the successors and most senders have fallen silent together. A successor
     /// is then taking over, and would lose the race against the swaps for the remaining senders.
-    pub(crate) async fn yield_to_standby(&self) {
+    pub(crate) async fn yield_to_successor(&self) {
         let is_cut_off = |added_count| {
             let mut routes = self.routes.lock();
-            let Some(call) = &mut routes.standby_call else { return false };
+            let Some(call) = &mut routes.heartbeat_call else { return false };
             call.request_count = call.request_count.saturating_add(added_count);
             let silence = call.time.elapsed();
             let expected_count = silence.as_secs_f64() * f64::from(call.commits_per_s);

@@ -17,7 +17,7 @@ use crate::format::{Head, StoredHead};
 
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// After an outage of the store, a swap must succeed before the standby's stall timeout.
+/// After an outage of the store, a swap must succeed before a successor's stall timeout.
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
 
 /// Some stores accept one write per key and second: try again soon, but not at once.

@@ -100,6 +100,16 @@ impl BranchScope {
         self.ranking.rank_replicas(&self.context.cluster)
     }
 
+    /// Returns the first `count` replicas that are not known to have failed.
+    pub(crate) fn list_responsive_replicas(&self, count: usize) -> Vec<Arc<Peer>> {
+        self.rank_replicas()
+            .iter()
+            .filter(|peer| peer.is_responsive())
+            .take(count)
+            .cloned()
+            .collect()
+    }
+
     pub(crate) fn name(&self) -> &BranchName {
         &self.name
     }

@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use zograph_store::{ETag, Object, Priority, StoreError, WorkContext, boxed_future};
 
 pub(crate) use coalescer::Coalescer;
@@ -43,7 +42,6 @@ pub(crate) struct HeadTracker {
     latest: Observable<Option<Arc<StoredHead>>>,
     store_reads: Coalescer,
     polls: Coalescer,
-    last_read_latency: Mutex<Duration>,
     marker_put: OnceCell<()>,
     /// Whether the fork that creates this branch has waited for others, which its hedges would delay.
     pub(crate) has_queued_creation: AtomicBool,
@@ -55,24 +53,18 @@ pub(crate) struct HeadTracker {
 impl HeadTracker {
     pub(crate) fn new(scope: BranchScope) -> Arc<Self> {
         let guard = scope.context.identity.get_guard(scope.name());
-        let (latest, store_reads, polls, last_read_latency, marker_put) = Default::default();
+        let (latest, store_reads, polls, marker_put) = Default::default();
         Arc::new(Self {
             scope,
             guard,
             latest,
             store_reads,
             polls,
-            last_read_latency,
             marker_put,
             has_queued_creation: AtomicBool::new(false),
             activated_sequence: AtomicU64::new(0),
             activation_lock: tokio::sync::Mutex::new(()),
         })
-    }
-
-    /// How long the latest read of the head from the store took.
-    pub(crate) fn get_last_read_latency(&self) -> Duration {
-        *self.last_read_latency.lock()
     }
 
     pub(crate) fn get_latest(&self) -> Option<Arc<StoredHead>> {
@@ -309,12 +301,10 @@ impl HeadTracker {
     }
 
     async fn get_head_object(&self, is_hedged: bool) -> Result<Option<Object>> {
-        let (store, key, start) =
-            (self.scope.store(), self.scope.name().head_key(), Instant::now());
+        let (store, key) = (self.scope.store(), self.scope.name().head_key());
         let pending = self.scope.context.identity.copy_status.get_pending_objects();
         let get = if is_hedged { store.get(key) } else { store.get_once(key) };
         let object = WorkContext::from(Priority::Control).run(get).await;
-        *self.last_read_latency.lock() = start.elapsed();
         match object {
             Ok(object) => Ok(pending.resolve_object(key, Some(object))),
             Err(StoreError::NotFound { .. }) => Ok(pending.resolve_object(key, None)),

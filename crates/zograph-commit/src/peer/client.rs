@@ -7,13 +7,11 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use zograph_store::{boxed_future, decode_object, encode_object};
 
-use super::monitor::CommitterMonitor;
-use super::standby_client::Subscription;
 use super::store_check::StoreCheck;
-use super::{Envelope, Event, PeerRequest, PeerResponse, Roster};
+use super::{Envelope, Link, PeerRequest, PeerResponse};
 use crate::context::BranchScope;
-use crate::format::{Head, Role, StoredHead};
-use crate::heads::{Coalescer, HeadTracker};
+use crate::format::{Epoch, Head, Role, StoredHead};
+use crate::heads::{Coalescer, HeadTracker, POLL_INTERVAL};
 use crate::{Lane, Result, TransportError};
 
 const PING_TIMEOUT: Duration = super::scale_timeout(1000);
@@ -25,13 +23,20 @@ const MAX_PEER_READ_TIMEOUT: Duration = Duration::from_millis(300);
 /// More replicas each read the head less often, so that together they stay within the store's limit.
 const MAX_FULL_RATE_REPLICA_COUNT: usize = 4;
 
+/// What this process knows of the committer of the newest epoch.
+#[derive(Default)]
+struct CommitterState {
+    epoch: Epoch,
+    link: Link,
+    /// The newest generation that the committer has reported.
+    generation: u64,
+    pinged_at: Option<Instant>,
+}
+
 pub(crate) struct PeerClient {
     pub(super) scope: BranchScope,
     pub(super) heads: Arc<HeadTracker>,
-    pub(crate) committer: CommitterMonitor,
-    /// The newest roster, and when it arrived.
-    roster: Mutex<Option<(Arc<Roster>, Instant)>>,
-    pub(super) subscription: Mutex<Option<Subscription>>,
+    committer: Mutex<CommitterState>,
     /// When this process last began a read as a replica, and the number of replicas then.
     last_replica_read: Mutex<Option<(Instant, usize)>>,
     head_reads: Coalescer,
@@ -41,23 +46,46 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     pub(crate) fn new(heads: Arc<HeadTracker>) -> Arc<Self> {
-        let (scope, (roster, subscription, last_replica_read, head_reads)) =
+        let (scope, (committer, last_replica_read, head_reads)) =
             (heads.scope.clone(), Default::default());
-        let committer = CommitterMonitor::new(scope.clone());
         Arc::new_cyclic(|this| {
             let (this, store_check) = (this.clone(), StoreCheck::default());
-            Self {
-                scope,
-                heads,
-                committer,
-                roster,
-                subscription,
-                last_replica_read,
-                head_reads,
-                store_check,
-                this,
-            }
+            Self { scope, heads, committer, last_replica_read, head_reads, store_check, this }
         })
+    }
+
+    /// Returns the default value if a later epoch than `epoch` is known.
+    fn update_state<T: Default>(
+        &self,
+        epoch: Epoch,
+        update: impl FnOnce(&mut CommitterState) -> T,
+    ) -> T {
+        let mut state = self.committer.lock();
+        if state.epoch.sequence < epoch.sequence {
+            let link = state.link.create_successor();
+            *state = CommitterState { epoch, link, ..CommitterState::default() };
+        }
+        if state.epoch == epoch { update(&mut state) } else { T::default() }
+    }
+
+    pub(crate) fn update_link(&self, epoch: Epoch, update: impl FnOnce(&mut Link)) {
+        self.update_state(epoch, |state| update(&mut state.link));
+    }
+
+    /// The link to the committer of `epoch`.
+    pub(crate) fn get_link(&self, epoch: Epoch) -> Link {
+        self.update_state(epoch, |state| state.link)
+    }
+
+    /// Whether calls to the committer of `epoch` are useless at present.
+    pub(crate) fn is_unreachable(&self, epoch: Epoch) -> bool {
+        self.get_link(epoch).is_failing(Instant::now())
+    }
+
+    /// The generation that a new attempt must name.
+    pub(crate) fn get_generation(&self, head: &Head) -> u64 {
+        let Role::Held { generation, .. } = head.role else { return 0 };
+        self.update_state(head.epoch, |state| state.generation).max(generation)
     }
 
     /// Calls the committer that `head` names; `None` if this process has no route to it.
@@ -70,20 +98,20 @@ impl PeerClient {
         self.scope.context.options.transport.as_ref()?;
         let Role::Held { address: Some(address), .. } = &head.role else { return None };
         let lane = match request {
-            PeerRequest::Heartbeat(_) | PeerRequest::AwaitRoleChange => Lane::Heartbeats,
+            PeerRequest::AwaitHeartbeat { .. } => Lane::Heartbeats,
             _ => Lane::Commits,
         };
-        // The committer is not expected to answer that one.
-        if !matches!(request, PeerRequest::AwaitRoleChange) {
-            self.committer.record_event(head.epoch, Event::Call);
+        if self.get_link(head.epoch).is_incompatible {
+            return Some(Err(TransportError::Incompatible));
         }
+        self.update_link(head.epoch, |link| link.record_call(Instant::now()));
         let response = self.call_peer(address, lane, head, request).await;
-        if let Some(event) = Event::from_response(&response) {
-            self.committer.record_event(head.epoch, event);
-        }
-        if let Ok(PeerResponse::Reply { generation, .. }) = response {
-            self.committer.record_generation(head.epoch, generation);
-        }
+        self.update_state(head.epoch, |state| {
+            state.link.record_response(&response);
+            if let Ok(PeerResponse::Reply { generation, .. }) = response {
+                state.generation = state.generation.max(generation);
+            }
+        });
         Some(response)
     }
 
@@ -101,19 +129,6 @@ impl PeerClient {
         let message = encode_object(&Envelope { branch, database_id, epoch: head.epoch, request });
         let call = transport.ok_or(TransportError::Refused)?.call_in_lane(address, lane, message);
         decode_object("peer response", &call.await?).map_err(|_| TransportError::Failed)
-    }
-
-    /// The newest roster, unless it arrived `max_age` ago or earlier.
-    pub(crate) fn find_roster(&self, max_age: Duration) -> Option<Arc<Roster>> {
-        let roster = self.roster.lock();
-        roster.as_ref().filter(|(_, time)| time.elapsed() < max_age).map(|(it, _)| it.clone())
-    }
-
-    pub(crate) fn record_roster(&self, roster: Roster) {
-        let mut newest = self.roster.lock();
-        if newest.as_ref().is_none_or(|(old, _)| old.revision <= roster.revision) {
-            *newest = Some((Arc::new(roster), Instant::now()));
-        }
     }
 
     pub(crate) fn record_replica_read(&self, replica_count: usize) {
@@ -139,7 +154,7 @@ impl PeerClient {
         if !self.has_remote_committer(head) {
             return false;
         }
-        let is_failing = self.committer.is_unreachable(head.epoch);
+        let is_failing = self.is_unreachable(head.epoch);
         if is_failing {
             self.ping_committer(head);
         }
@@ -148,14 +163,21 @@ impl PeerClient {
 
     /// Updates the failure detector in the background, unless that was done recently.
     pub(crate) fn ping_committer(self: &Arc<Self>, head: &Head) {
-        if self.committer.begin_ping(head.epoch) {
+        let begin_ping = |state: &mut CommitterState| {
+            state.pinged_at.take_if(|time| time.elapsed() >= POLL_INTERVAL);
+            let is_due = state.pinged_at.is_none();
+            state.pinged_at.get_or_insert_with(Instant::now);
+            is_due
+        };
+        if self.update_state(head.epoch, begin_ping) {
             let (client, head) = (self.clone(), head.clone());
             let ping = async move {
                 let (start, call) =
                     (Instant::now(), client.call_committer(&head, PeerRequest::Ping));
                 if let Ok(Some(Ok(PeerResponse::Acknowledged))) = timeout(PING_TIMEOUT, call).await
                 {
-                    client.committer.record_event(head.epoch, Event::PingLatency(start.elapsed()));
+                    let now = Instant::now();
+                    client.update_link(head.epoch, |link| link.record_latency(now - start, now));
                 }
             };
             self.scope.runtime().spawn(ping).detach();

@@ -1,31 +1,36 @@
 //! Messages between processes. They only make things faster: no commit depends on them.
 
 mod client;
-mod detector;
-mod monitor;
-mod roster;
-mod standby_client;
+mod link;
 mod store_check;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
-pub(crate) use detector::{
-    BASE_TIMEOUT, Event, FailureDetector, HeadSample, Health, Heartbeat, WATCH_DELAY, scale_timeout,
-};
-pub(crate) use roster::{Applicant, FollowerReport, Roster, StandbyBriefing};
-pub(crate) use standby_client::SUBSCRIPTION_DURATION;
+pub(crate) use link::{DecayingPeak, Link};
 
+use crate::DatabaseId;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::fork_points::{ForkPoint, RowKey};
 use crate::format::{EncodedBatch, Epoch, Reply};
 use crate::identity::Resumption;
 use crate::operations::Attempt;
-use crate::{DatabaseId, Result, TransportError};
+
+/// A healthy peer answers a ping sooner, on a new connection too.
+pub(crate) const BASE_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// How long the committer keeps a successor's call open.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = scale_timeout(25);
+
+/// Returns `percent` percent of the base timeout.
+pub(crate) const fn scale_timeout(percent: u64) -> Duration {
+    Duration::from_millis(BASE_TIMEOUT.as_millis() as u64 * percent / 100)
+}
 
 /// Only a process of `database_id` answers, and as committer only that of `epoch`, so a process that
 /// has taken over the address cannot be mistaken for the intended one.
@@ -71,13 +76,26 @@ pub(crate) enum PeerRequest {
         bytes: Bytes,
         etag: ETag,
     },
-    /// Asks the committer for its followers, and offers to become one.
-    ReadRoster(Applicant),
-    /// Asks the committer for a heartbeat.
-    Heartbeat(FollowerReport),
-    /// Asks the committer for the head that ends its epoch, or a follower for the one that starts the next.
+    /// Makes the callee a successor of the committer that this head names.
+    Appoint {
+        bytes: Bytes,
+        etag: ETag,
+    },
+    /// Asks the committer for its next heartbeat.
+    AwaitHeartbeat {
+        address: String,
+        /// The version that the successor has applied.
+        version: Option<u64>,
+        known_sequence: u64,
+    },
+    /// Asks a successor for the head that starts the next epoch.
     AwaitRoleChange,
-    PingStandby,
+    /// Asks a replica to replace this head by the first of its own epoch, and for the resulting head.
+    ClaimRole {
+        bytes: Bytes,
+        etag: ETag,
+    },
+    ReadSuccessors,
     /// Asks the committer for its last resumption, at the start of its next swap with records.
     AwaitResumption,
     /// Asks the committer for a fork point at the published `min_position`, or after it.
@@ -97,6 +115,7 @@ pub(crate) enum PeerResponse {
         times: zograph_store::CommitterTimes,
         /// The sequence of the last applied [`Resumption`].
         resumption_sequence: u64,
+        successors: Vec<String>,
     },
     Resumption(Resumption),
     Credit(Credit),
@@ -106,23 +125,24 @@ pub(crate) enum PeerResponse {
     Batches(Vec<EncodedBatch>),
     NotCommitter,
     Failed,
-    /// The briefing is for the standby.
-    Roster(Roster, Option<StandbyBriefing>),
-    /// The answer of a standby.
-    Watching {
-        is_committer_responsive: bool,
-    },
+    Heartbeat(Heartbeat),
+    Successors(Vec<String>),
     Busy,
     ForkPoint(Arc<ForkPoint>),
 }
 
-impl Event {
-    /// What `response` says about the peer. A broken connection says nothing.
-    pub(crate) fn from_response(response: &Result<PeerResponse, TransportError>) -> Option<Self> {
-        match response {
-            Err(TransportError::Failed) => None,
-            Err(TransportError::Refused) | Ok(PeerResponse::NotCommitter) => Some(Self::Refusal),
-            Ok(_) => Some(Self::Response),
-        }
-    }
+/// What the committer tells a successor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    /// `None` if the head still has the known sequence.
+    pub(crate) head: Option<(Bytes, ETag)>,
+    pub(crate) has_pending_requests: bool,
+    pub(crate) is_exiting: bool,
+    /// In rank order.
+    pub(crate) successors: Vec<String>,
+    /// The first replicas that answer the committer, in rank order. A successor calls them to rule out
+    /// that it is the one that is cut off.
+    pub(crate) witnesses: Vec<String>,
+    /// The write IDs and payloads of recent writes, whose evaluation warms the cache.
+    pub(crate) samples: Vec<(String, Bytes)>,
 }

@@ -13,6 +13,7 @@ mod probes;
 mod roles;
 mod sender;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -25,7 +26,6 @@ pub use roles::BranchRoles;
 use sender::SenderState;
 
 use crate::context::BranchScope;
-use crate::followers::Followers;
 use crate::heads::HeadTracker;
 use crate::log::{LogFollower, View};
 use crate::peer::PeerClient;
@@ -66,7 +66,8 @@ pub(crate) struct ReadRouter {
     load: Mutex<LoadMeter>,
     sender: Mutex<SenderState>,
     pacer: Pacer,
-    followers: Arc<Followers>,
+    /// What the successors of the local committer have applied, by address.
+    successor_versions: Mutex<BTreeMap<String, Option<u64>>>,
 }
 
 impl ReadRouter {
@@ -75,7 +76,6 @@ impl ReadRouter {
         peers: Arc<PeerClient>,
         view: Arc<View>,
         router: Arc<Router>,
-        followers: Arc<Followers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             scope: heads.scope.clone(),
@@ -88,7 +88,7 @@ impl ReadRouter {
             load: Mutex::default(),
             sender: Mutex::default(),
             pacer: Pacer::new(),
-            followers,
+            successor_versions: Mutex::default(),
         })
     }
 
@@ -97,7 +97,7 @@ impl ReadRouter {
         if self.router.role.get_committer().is_none() {
             return false;
         }
-        let has_successors = !self.followers.list_successors().is_empty();
+        let has_successors = !self.router.list_successors().is_empty();
         let mut replica_count = self.replica_count.lock();
         if has_successors {
             replica_count.require_count(demand::MIN_BUSY_COUNT);

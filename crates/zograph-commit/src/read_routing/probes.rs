@@ -21,7 +21,7 @@ const CONFIRMATION_COUNT: u32 = 8;
 pub(super) fn classify_failure(error: Option<TransportError>) -> Health {
     match error {
         Some(TransportError::Failed) => Health::Suspected,
-        Some(TransportError::Refused) | None => Health::Lost,
+        Some(TransportError::Refused | TransportError::Incompatible) | None => Health::Lost,
     }
 }
 

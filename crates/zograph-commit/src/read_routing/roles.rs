@@ -41,7 +41,7 @@ impl ReadRouter {
                     committer_address,
                     ..BranchRoles::default()
                 };
-                (roles, self.followers.read_successors(head).await)
+                (roles, self.router.read_successors(head).await)
             }
             Role::Vacant { .. } => (BranchRoles::default(), Some(Vec::new())),
         };
@@ -69,6 +69,24 @@ impl ReadRouter {
         roles.successors = successors;
         roles.followers = Some(followers);
         Ok(roles)
+    }
+
+    pub(crate) fn record_successor_version(&self, address: String, version: Option<u64>) {
+        let (successors, mut versions) =
+            (self.router.list_successors(), self.successor_versions.lock());
+        versions.retain(|address, _| successors.contains(address));
+        versions.insert(address, version);
+    }
+
+    /// Describes the successors of the local committer, as of their last heartbeats.
+    pub(crate) fn describe_successors(&self) -> Vec<FollowerInfo> {
+        let own_version = self.view.get_version().unwrap_or(0);
+        let describe = |(rank, address): (usize, String)| {
+            let version = self.successor_versions.lock().get(&address).copied().flatten();
+            let lag = version.map(|version| own_version.saturating_sub(version));
+            FollowerInfo { address, is_standby: rank == 0, lag, ..FollowerInfo::default() }
+        };
+        self.router.list_successors().into_iter().enumerate().map(describe).collect()
     }
 
     /// Returns the status of each replica, and of each of `successors`, that responds.

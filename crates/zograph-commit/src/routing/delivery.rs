@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use zograph_store::record_committer_times;
 
 use super::Router;
 use super::flow_control::Permit;
+use super::late_requests::LATE_REQUEST_DELAY;
 use super::window::Claimant;
 use crate::Result;
 use crate::committer::Committer;
@@ -17,7 +18,7 @@ use crate::format::Reply;
 use crate::format::StoredHead;
 use crate::observable::Observable;
 use crate::operations::Attempt;
-use crate::peer::{FailureDetector, PeerRequest, PeerResponse, WATCH_DELAY};
+use crate::peer::{PeerRequest, PeerResponse};
 
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
 const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
@@ -59,12 +60,12 @@ impl Router {
             return Reply::NotCommitter;
         }
         let fallback = async {
-            if !self.peers.committer.query_detector(stored.head.epoch, FailureDetector::is_silent) {
+            if !self.peers.get_link(stored.head.epoch).is_silent(Instant::now()) {
                 tokio::select! {
                     biased;
                     () = delivery.wait_for_failure() => {}
                     () = self.heads.wait_for_epoch_end(stored.head.epoch) => {}
-                    () = sleep(WATCH_DELAY) => {}
+                    () = sleep(LATE_REQUEST_DELAY) => {}
                 }
             }
             if delivery.has_epoch_ended() {
@@ -107,7 +108,7 @@ impl Delivery<'_> {
             () = committer.wait_for_end() => return None,
         };
         let attempt = Attempt { generation: committer.get_generation(), ..self.attempt.clone() };
-        committer.yield_to_standby().await;
+        committer.yield_to_successor().await;
         let ((reply, credit), times) = committer.submit(attempt).await?;
         record_committer_times(times);
         self.router.flow.apply_credit(
@@ -151,6 +152,7 @@ impl Delivery<'_> {
                     credit,
                     times,
                     resumption_sequence,
+                    successors,
                     ..
                 }))) => {
                     record_committer_times(times);
@@ -160,6 +162,7 @@ impl Delivery<'_> {
                         credit,
                     );
                     drop(permit);
+                    router.subscribe_to_successors(head, &successors);
                     let check = router.peers.check_resumption(head.epoch, resumption_sequence);
                     // After damage, the router reports any error as an unknown outcome.
                     return check
@@ -178,21 +181,20 @@ impl Delivery<'_> {
     }
 
     async fn run_fallback(&self) -> Reply {
-        let watcher = self.router.join_watcher(&self.stored.head, true);
+        let late_requests = self.router.join_late_requests(&self.stored.head);
         let store_route = async {
             tokio::select! {
                 biased;
                 () = self.wait_for_failure() => {}
-                () = watcher.wait_for_store_route() => {}
+                () = late_requests.wait_for_store_route() => {}
             }
-            let committer = &self.router.peers.committer;
-            if committer.query_detector(self.attempt.epoch, |detector, _| detector.is_refused()) {
+            if self.router.peers.get_link(self.attempt.epoch).is_refused {
                 // The usual cause is a stale head, which makes a submission pointless.
                 let _ = self.router.heads.read_head().await;
                 if self.has_epoch_ended() {
                     return Reply::NotCommitter;
                 }
-                watcher.wait_for_store_route().await;
+                late_requests.wait_for_store_route().await;
             }
             if self.stored.head.is_quiet
                 && self.router.replace_quiet_committer(self.attempt.epoch).await
@@ -206,14 +208,14 @@ impl Delivery<'_> {
                 !self.router.peers.has_route(&self.stored.head),
             );
             drop(self.may_leave.wait_for(|may_leave| *may_leave).await);
-            let reply = watcher.get_outbox().submit(self.router, &self.attempt).await;
+            let reply = late_requests.get_outbox().submit(self.router, &self.attempt).await;
             flow.open_store_route(self.attempt.epoch, class, true);
             reply
         };
         tokio::select! {
             biased;
             reply = store_route => reply,
-            () = watcher.wait_for_epoch_end() => Reply::NotCommitter,
+            () = late_requests.wait_for_epoch_end() => Reply::NotCommitter,
         }
     }
 }

@@ -2,10 +2,11 @@
 
 mod delivery;
 mod flow_control;
+mod late_requests;
 mod outbox;
 mod role;
+mod succession;
 mod takeover;
-mod watcher;
 mod window;
 
 use std::pin::pin;
@@ -18,8 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{Phase, compute_backoff, wait_in_phase};
 
 use flow_control::FlowControl;
+use late_requests::LateRequests;
 use role::RoleSlot;
-use watcher::Watcher;
+use succession::Succession;
 
 use crate::context::BranchScope;
 use crate::context::REQUEST_TIMEOUT;
@@ -29,7 +31,7 @@ use crate::heads::HeadTracker;
 use crate::heads::POLL_INTERVAL;
 use crate::log::{LogReader, View};
 use crate::operations::{Attempt, Request};
-use crate::peer::{BASE_TIMEOUT, FailureDetector, PeerClient};
+use crate::peer::PeerClient;
 use crate::{Counter, Error, ErrorCode, Receipt, Result, WriteError};
 
 const BASE_BACKOFF: Duration = Duration::from_millis(20);
@@ -40,9 +42,6 @@ const VACANCY_MAX_AGE: Duration = Duration::from_millis(100);
 
 /// A request checks that the branch can be loaded once this many epochs that it has claimed have ended.
 const LOAD_CHECK_VACANCY_COUNT: u32 = 3;
-
-/// Over this window, processes that wait for a busy branch spread their claims.
-const HANDOVER_WINDOW: Duration = Duration::from_millis(300);
 
 /// How long a vacant role is left to the processes that could not reach its last holder.
 const RESIGNATION_PERIOD: Duration = Duration::from_millis(800);
@@ -55,8 +54,8 @@ pub(crate) struct Router {
     view: Arc<View>,
     pub(crate) role: RoleSlot,
     flow: Arc<FlowControl>,
-    /// The watcher that the late requests of an epoch share.
-    watcher: Mutex<(Epoch, Weak<Watcher>)>,
+    late_requests: Mutex<(Epoch, Weak<LateRequests>)>,
+    succession: Succession,
 }
 
 impl Router {
@@ -66,19 +65,13 @@ impl Router {
         log: Arc<LogReader>,
         view: Arc<View>,
     ) -> Arc<Self> {
-        let (scope, (role, flow, watcher)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, peers, log, view, role, flow, watcher })
+        let (scope, (role, flow, late_requests, succession)) =
+            (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, view, role, flow, late_requests, succession })
     }
 
     pub(crate) async fn claim_role(self: &Arc<Self>) -> Result<()> {
         self.find_committer_head(true, &mut 0).await.map(drop)
-    }
-
-    /// Tries once to replace `stored` by a head that names this process.
-    pub(crate) async fn take_over(self: &Arc<Self>, stored: Arc<StoredHead>) {
-        if let Err(error) = self.acquire_role(Some(stored)).await {
-            tracing::debug!(branch = %self.scope.name(), %error, "takeover failed");
-        }
     }
 
     /// Sends `request` until it is decided, or until the request timeout.
@@ -124,7 +117,7 @@ impl Router {
                     let attempt = Attempt {
                         id: AttemptId::generate(self.scope.runtime()),
                         epoch: stored.head.epoch,
-                        generation: self.peers.committer.get_generation(&stored.head),
+                        generation: self.peers.get_generation(&stored.head),
                         sender: self.scope.get_sender_id(),
                         is_light_client,
                         timeout_ms: (deadline - Instant::now()).as_millis() as u16,
@@ -193,7 +186,7 @@ impl Router {
         let is_contended =
             |it: &&Arc<StoredHead>| it.head.role == Role::Vacant { is_contended: true };
         let mut latest = match known.is_some() || creates_head {
-            // The standby may announce its claim before the read has returned.
+            // A successor may announce its claim before the read has returned.
             true => tokio::select! {
                 biased;
                 () = self.heads.wait_for_sequence(known.map_or(u64::MAX, |it| it.head.sequence + 1)) => self.heads.get_known_head()?,
@@ -203,19 +196,20 @@ impl Router {
         };
         if let Some(stored) = latest.as_ref().filter(is_contended) {
             let vacant = &stored.head;
-            if !vacant.has_replies() {
-                let _ = timeout(BASE_TIMEOUT * 2, self.peers.await_standby_takeover(vacant)).await;
-            }
-            let claim_delay = self.compute_claim_delay(vacant);
-            latest = match timeout(claim_delay, self.wait_for_claim(vacant.sequence)).await {
-                Ok(()) => self.heads.get_known_head()?,
-                Err(_) => self.heads.read_head().await?,
+            let _ =
+                timeout(self.get_resignation_delay(vacant), self.wait_for_claim(vacant.sequence))
+                    .await;
+            self.wait_for_turn(vacant).await;
+            latest = match self.heads.has_advanced(vacant.sequence) {
+                true => self.heads.get_known_head()?,
+                false => self.heads.read_head().await?,
             };
         }
-        match &latest {
+        match latest {
             None if !creates_head => return Err(self.scope.create_not_found_error()),
+            None => self.acquire_role(None).await?,
             Some(stored) if matches!(stored.head.role, Role::Held { .. }) => {}
-            _ => self.acquire_role(latest).await?,
+            Some(stored) => self.assign_role(stored).await?,
         }
         self.heads.get_known_head()
     }
@@ -224,22 +218,15 @@ impl Router {
     /// replies in `vacant`. A process that did reach it is on its side of the partition and hears of
     /// the vacancy first, but as its successor would be just as unreachable. One without an address
     /// that no committer has answered has waited for another of its kind.
-    fn compute_claim_delay(&self, vacant: &Head) -> Duration {
-        let stagger = self.scope.compute_stagger(vacant.epoch, HANDOVER_WINDOW);
+    fn get_resignation_delay(&self, vacant: &Head) -> Duration {
         let has_address = self.scope.context.options.address.is_some();
-        let may_share_side = |detector: &FailureDetector, now| {
-            !detector.is_silent(now) && (has_address || detector.has_responded())
-        };
-        match vacant.has_replies()
-            && self.peers.committer.query_detector(vacant.epoch, may_share_side)
-        {
-            true => RESIGNATION_PERIOD + stagger,
-            false => stagger,
-        }
+        let link = self.peers.get_link(vacant.epoch);
+        let may_share_side = !link.is_silent(Instant::now()) && (has_address || link.has_responded);
+        RESIGNATION_PERIOD * u32::from(vacant.has_replies() && may_share_side)
     }
 
     /// Waits until the head has advanced beyond the vacancy at `sequence`.
-    pub(crate) async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
+    async fn wait_for_claim(self: &Arc<Self>, sequence: u64) {
         while !self.heads.has_advanced(sequence) {
             if timeout(POLL_INTERVAL, self.heads.wait_for_sequence(sequence + 1)).await.is_err() {
                 let _ = self.heads.poll_head(POLL_INTERVAL).await;

@@ -15,7 +15,7 @@ use crate::committer::{Committer, Speculation, starts_quiet_epoch};
 use crate::context::REQUEST_TIMEOUT;
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::{POLL_INTERVAL, Recovery};
-use crate::peer::{FailureDetector, PeerRequest};
+use crate::peer::PeerRequest;
 use crate::retired_names::{self, NameUse};
 use crate::{Counter, Error, ErrorCode, Result};
 
@@ -24,7 +24,7 @@ const MAX_SWAP_TRIES: u32 = 12;
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
     /// head has advanced, not necessarily through this process.
-    pub(super) async fn acquire_role(
+    pub(crate) async fn acquire_role(
         self: &Arc<Self>,
         observed: Option<Arc<StoredHead>>,
     ) -> Result<()> {
@@ -42,7 +42,7 @@ impl Router {
         }
         // Detached, because a swap that wins must start a committer even if the caller is gone.
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        let router = self.clone();
+        let (router, is_busy) = (self.clone(), self.is_successor());
         let acquisition = async move {
             router.log.is_urgent.store(true, Ordering::Relaxed);
             let result = router.start_epoch(epoch, observed).await;
@@ -51,7 +51,7 @@ impl Router {
             }
             if let Ok(Some(committer)) = result {
                 let _ = sender.send(Ok(()));
-                committer.wait_for_end().await;
+                router.maintain_successors(&committer, is_busy).await;
                 router.role.clear_epoch(epoch);
             } else {
                 router.role.clear_epoch(epoch);
@@ -74,7 +74,9 @@ impl Router {
                 return false;
             }
             let sequence = stored.head.sequence;
-            self.take_over(stored).await;
+            if let Err(error) = self.acquire_role(Some(stored)).await {
+                tracing::debug!(branch = %self.scope.name(), %error, "takeover failed");
+            }
             if !self.heads.has_advanced(sequence) {
                 sleep(POLL_INTERVAL).await;
             }
@@ -129,16 +131,15 @@ impl Router {
         if matches!(head.role, Role::Held { .. }) {
             self.heads.ensure_marker(&head).await?;
             let finished = recovery.insert(self.heads.finish_intents(&mut head, &[]).await?);
-            // Checking last keeps the window in which two processes both swap short. A standby's only
+            // Checking last keeps the window in which two processes both swap short. A successor's only
             // rival is the last swap of a committer that has exited just now.
-            let has_no_rival =
-                |detector: &FailureDetector, _| detector.is_standby() && !detector.is_refused();
-            if !self.peers.committer.query_detector(head.epoch, has_no_rival) {
+            if !self.is_successor() || self.peers.get_link(head.epoch).is_refused {
                 self.heads.read_head().await?;
             }
             if self.heads.has_advanced(head.sequence) {
                 return Ok(None);
             }
+            self.record_failed_replicas(&head);
             self.log.set_recovered_batches(epoch, std::mem::take(&mut finished.batches));
         }
         if let Some(stored) = observed.clone() {
@@ -180,6 +181,7 @@ impl Router {
             let check = self.heads.clone().activate_if_restored(epoch);
             self.scope.runtime().spawn(async move { drop(check.await) }).detach();
         }
+        assert!(stored.head.is_held_by(epoch), "another process has ended epoch {epoch}");
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());
         self.role.install_committer(committer.clone());
         match recovery.zip(observed) {

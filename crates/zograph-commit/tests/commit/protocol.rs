@@ -148,6 +148,29 @@ async fn a_committer_that_its_peers_cannot_reach_hands_the_role_over() -> Result
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_successor_that_is_cut_off_does_not_take_over_between_sparse_commits() -> Result<()> {
+    for seed in 0..10 {
+        let cluster = Cluster::start(seed, Profile::S3, 12, true, NodeOptions::default()).await?;
+        cluster.join_members().await;
+        let read_standby = async || -> Result<usize> {
+            Ok(cluster.get_main(0)?.read_roles().await?.successors[0].parse().unwrap())
+        };
+        let scenario = async {
+            sleep(Duration::from_secs(5)).await;
+            let standby = read_standby().await?;
+            cluster.partition_peers(standby..standby + 1);
+            sleep(Duration::from_secs(6)).await;
+            assert_eq!(cluster.sum_counter(Counter::Takeovers), 0, "seed {seed}");
+            assert_ne!(read_standby().await?, standby);
+            Ok(())
+        };
+        let writes = run_increments(&cluster, 0..12, 15.0, 210, 100);
+        tokio::try_join!(writes, scenario)?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_role_moves_to_the_larger_side_of_a_partition() -> Result<()> {
     for seed in 0..12 {
         let cluster = Cluster::start(seed, Profile::S3, 40, true, NodeOptions::default()).await?;

@@ -11,7 +11,7 @@
 //! nonce and process ID. An entry of that ID in the member list proves the same, and needs no get.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -22,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
-use zograph_cluster::{Cluster, Lane, WeakCluster};
+use zograph_cluster::{Cluster, Lane, PEER_PROTOCOL, WeakCluster};
 use zograph_store::{Priority, Store};
 
 use super::store_proof::StoreProof;
@@ -32,7 +32,7 @@ use crate::tls::{self, ChannelBinding, Stream};
 /// The path of the upgrade request.
 pub(crate) const PEER_PATH: &str = "/v1/peer";
 
-const PROTOCOL: &str = "zograph-peer/4";
+static PROTOCOL: LazyLock<String> = LazyLock::new(|| format!("zograph-peer/{PEER_PROTOCOL}"));
 const NONCE_HEADER: &str = "zograph-nonce";
 const PROOF_HEADER: &str = "zograph-proof";
 /// `false` if no commit waits for the calls of the connection, and `control` for heartbeats.
@@ -190,15 +190,15 @@ pub(super) fn answer_upgrade(
     headers: &HeaderMap,
     binding: ChannelBinding,
 ) -> io::Result<(Response<Body>, Proofs)> {
-    if headers.get(header::UPGRADE).is_none_or(|protocol| protocol != PROTOCOL) {
-        return Err(io::Error::other(format!("{PEER_PATH} only upgrades to {PROTOCOL}")));
+    if headers.get(header::UPGRADE).is_none_or(|protocol| protocol != &*PROTOCOL) {
+        return Err(io::Error::other(format!("{PEER_PATH} only upgrades to {}", *PROTOCOL)));
     }
     let nonce = rand::random();
     let proofs = Proofs::compute(secret, [parse_header(headers, NONCE_HEADER)?, nonce], binding);
     let response = Response::builder()
         .status(StatusCode::SWITCHING_PROTOCOLS)
         .header(header::CONNECTION, "upgrade")
-        .header(header::UPGRADE, PROTOCOL)
+        .header(header::UPGRADE, &*PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))
         .header(PROOF_HEADER, proofs.server.to_hex().as_str())
         .body(Body::empty());
@@ -234,7 +234,7 @@ pub(super) async fn connect_to_peer(
         .header(header::HOST, authority)
         .header(URGENT_HEADER, urgency)
         .header(header::CONNECTION, "upgrade")
-        .header(header::UPGRADE, PROTOCOL)
+        .header(header::UPGRADE, &*PROTOCOL)
         .header(NONCE_HEADER, hex::encode(nonce))
         .body(Body::empty())
         .map_err(io::Error::other)?;
@@ -242,6 +242,11 @@ pub(super) async fn connect_to_peer(
     let (mut sender, connection) = handshake.await.map_err(io::Error::other)?;
     let upgrade = async {
         let response = sender.send_request(request).await.map_err(io::Error::other)?;
+        // The only 400 for a well-formed upgrade request.
+        if response.status() == StatusCode::BAD_REQUEST {
+            let message = format!("the peer does not accept {}", *PROTOCOL);
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
         if response.status() != StatusCode::SWITCHING_PROTOCOLS {
             return Err(io::Error::other(format!("the upgrade got status {}", response.status())));
         }

@@ -153,8 +153,9 @@ async fn process_of_another_database_is_refused_on_both_sides() {
     // A client that ignores the server's proof and sends a wrong one of its own, then a call.
     let mut socket = TcpStream::connect(&peer.address).await.unwrap();
     let head = format!(
-        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/4\r\n\
+        "GET /v1/peer HTTP/1.1\r\nhost: a\r\nconnection: upgrade\r\nupgrade: zograph-peer/{}\r\n\
          zograph-nonce: {:064}\r\n\r\n",
+        zograph_cluster::PEER_PROTOCOL,
         0
     );
     let mut request = head.into_bytes();

@@ -189,7 +189,10 @@ impl ConnectionTask {
             }
             _ => tracing::info!(peer, %error, "cannot connect to peer"),
         }
-        Err(TransportError::Refused)
+        match error.kind() {
+            io::ErrorKind::Unsupported => Err(TransportError::Incompatible),
+            _ => Err(TransportError::Refused),
+        }
     }
 
     async fn deliver_replies(

@@ -31,6 +31,8 @@ pub enum Partition {
     Silent,
     /// Connections are refused, as if the receiver had exited.
     Refusing,
+    /// The handshake fails, as between releases with different peer protocols.
+    Incompatible,
 }
 
 #[derive(Default)]
@@ -121,6 +123,7 @@ impl Network {
         sleep(random.sample_duration(1..=max_delay_ms)).await;
         let partition = self.state.lock().find_partition(sender, receiver);
         match partition {
+            Some(Partition::Incompatible) => Err(TransportError::Incompatible),
             Some(Partition::Refusing) => Err(TransportError::Refused),
             None if !random.sample_bool(faults.loss) => Ok(()),
             None if random.sample_bool(0.5) => Err(TransportError::Failed),

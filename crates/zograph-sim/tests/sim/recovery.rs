@@ -131,6 +131,60 @@ fn a_committer_that_loses_its_peers_hands_the_role_over_within_seconds() {
     }
 }
 
+/// Lets the role become vacant, and writes through `server`. Returns the committer and the latency.
+async fn write_after_vacancy(session: &Arc<Session>, server: usize) -> (usize, Duration) {
+    sleep(Duration::from_secs(10)).await;
+    let latency = get_max_latency(&offer_load(session, &[server], Duration::ZERO, 1).await);
+    (session.cluster.find_committer(MAIN_BRANCH).unwrap(), latency)
+}
+
+#[test]
+fn the_first_running_replica_claims_a_vacant_role() {
+    for failure in [Failure::Crash, Failure::Pause] {
+        run_scenario(3, create_options(5), move |session| async move {
+            offer_load(&session, &[0, 1, 2, 3, 4], Duration::from_secs(5), 10).await;
+            let (first, _) = write_after_vacancy(&session, 0).await;
+            for server in 1..5 {
+                assert_eq!(write_after_vacancy(&session, server).await.0, first);
+            }
+            sleep(Duration::from_secs(10)).await;
+            fail_committer(&session, first, failure);
+            let (second, latency) = write_after_vacancy(&session, (first + 1) % 5).await;
+            assert!(second != first && latency < Duration::from_secs(1), "{latency:?}");
+            assert_eq!(write_after_vacancy(&session, (first + 2) % 5).await.0, second);
+            assert_eq!(session.cluster.sum_counter(Counter::Takeovers), 0);
+        });
+    }
+}
+
+#[test]
+fn a_rolling_deployment_of_another_peer_protocol_needs_no_takeover() {
+    const SERVER_COUNT: usize = 6;
+    run_scenario(4, create_options(SERVER_COUNT), |session| async move {
+        let cluster = &session.cluster;
+        for index in 0..SERVER_COUNT {
+            let replace_server = async {
+                sleep(Duration::from_secs(1)).await;
+                let server = cluster.get_server(index);
+                server.call(|database| async move { database.close().await }).await.unwrap();
+                for other in 0..SERVER_COUNT {
+                    let partition = (other > index).then_some(Partition::Incompatible);
+                    cluster.network.set_partition(index, other, partition);
+                    cluster.network.set_partition(other, index, partition);
+                }
+                cluster.restart_server(index);
+            };
+            let servers = Vec::from_iter((0..SERVER_COUNT).filter(|&other| other != index));
+            let load = offer_load(&session, &servers, Duration::from_millis(20), 120);
+            let latency = get_max_latency(&futures::join!(load, replace_server).0);
+            println!("the slowest write took {latency:?}");
+            assert!(latency <= MAX_DELAY);
+        }
+        assert_eq!(cluster.sum_counter(Counter::Takeovers), 0);
+        assert!(cluster.sum_counter(Counter::SubmittedRequests) > 0);
+    });
+}
+
 /// Crashes the committer after it has put one intent that no head names. Returns the other's index.
 async fn crash_before_swap(session: &Session) -> usize {
     let committer = find_committer(session).await;
@@ -239,12 +293,19 @@ fn a_past_stall_of_the_store_does_not_delay_a_takeover() {
     for (failure, store_only_count) in FAILURES.into_iter().flat_map(|f| [(f, 0), (f, 1)]) {
         let options = ClusterOptions { store_only_count, ..create_options(2) };
         run_scenario(16, options, move |session| async move {
-            stall_puts(&session, &session.cluster.get_server(1)).await;
-            // The role becomes vacant, and server 0 claims it.
-            sleep(Duration::from_secs(10)).await;
-            offer_load(&session, &[0], Duration::ZERO, 1).await;
-            fail_committer(&session, 0, failure);
-            let latency = get_max_latency(&offer_load(&session, &[1], Duration::ZERO, 1).await);
+            // The role becomes vacant, and the first replica claims it.
+            let claim_role = async || {
+                sleep(Duration::from_secs(10)).await;
+                offer_load(&session, &[0], Duration::ZERO, 1).await;
+                session.cluster.find_committer(MAIN_BRANCH).unwrap()
+            };
+            claim_role().await;
+            let committer = claim_role().await;
+            let sender = [1 - committer];
+            stall_puts(&session, &session.cluster.get_server(sender[0])).await;
+            assert_eq!(claim_role().await, committer);
+            fail_committer(&session, committer, failure);
+            let latency = get_max_latency(&offer_load(&session, &sender, Duration::ZERO, 1).await);
             assert!(latency <= MAX_DELAY, "{failure:?}: the write took {latency:?}");
             assert_eq!(session.cluster.sum_counter(Counter::Takeovers), 1);
         });

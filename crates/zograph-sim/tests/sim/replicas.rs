@@ -27,14 +27,19 @@ fn create_import_replacement(index: u32, targets: [u32; 2]) -> Json {
     json!({"op": "replace_edges", "table": "Imports", "from": format_path(index), "rows": rows})
 }
 
-/// Commits `request` through server 0.
+/// Returns the server `offset` indexes after the committer, or after server 0 if there is none.
+fn get_server(cluster: &Cluster, offset: usize) -> zograph_sim::environment::Server {
+    let committer = cluster.find_committer(zograph::MAIN_BRANCH).unwrap_or(0);
+    cluster.get_server((committer + offset) % cluster.count_servers())
+}
+
 async fn commit_request(cluster: &Cluster, request: Json) -> Option<RowCounts> {
-    let (server, request) = (cluster.get_server(0), serde_json::from_value(request).unwrap());
+    let (server, request) = (get_server(cluster, 0), serde_json::from_value(request).unwrap());
     let call = server.call(|database| async move { database.commit(request).await });
     call.await.unwrap().unwrap().counts
 }
 
-/// Stores a graph in runs, and restarts server 0, which is then a committer with an empty cache.
+/// Stores a graph in runs, and restarts the first replica, which is then a committer with an empty cache.
 async fn populate_graph(cluster: &Cluster) {
     let server = cluster.get_server(0);
     server.call(|database| async move { database.create_main().await }).await.unwrap().unwrap();
@@ -51,7 +56,13 @@ async fn populate_graph(cluster: &Cluster) {
     }
     commit_request(cluster, json!({"mutations": mutations})).await;
     sleep(Duration::from_secs(10)).await;
-    cluster.restart_server(0);
+    let claim = server.call(|database| async move {
+        database.node().get_branch(zograph::MAIN_BRANCH)?.claim_role().await
+    });
+    claim.await.unwrap().unwrap();
+    let first_replica = cluster.find_committer(zograph::MAIN_BRANCH).unwrap();
+    sleep(Duration::from_secs(10)).await;
+    cluster.restart_server(first_replica);
     sleep(Duration::from_secs(1)).await;
 }
 
@@ -122,13 +133,13 @@ fn the_committer_makes_no_cold_read_for_a_delegated_commit_or_query() {
             let read = |database: zograph::Database| async move {
                 database.node().tables().get_cache_statistics().miss_count
             };
-            cluster.get_server(0).call(read).await.unwrap()
+            get_server(&cluster, 0).call(read).await.unwrap()
         };
         let miss_count = count_misses().await;
         index_files(&cluster, 1, 1000).await;
         let query = "MATCH (:File {path: 'src/04010.rs'})-[:Imports]->(f:File) SET f.revision = 7";
         let request = serde_json::from_value(json!({"query": query})).unwrap();
-        let call = cluster.get_server(0).call(|it| async move { it.query(request).await });
+        let call = get_server(&cluster, 0).call(|it| async move { it.query(request).await });
         assert_eq!(call.await.unwrap().unwrap().counts.unwrap().updated, 2);
         assert_eq!(cluster.sum_counter(Counter::DelegatedWrites), 402);
         assert_eq!(count_misses().await, miss_count);
@@ -139,14 +150,14 @@ fn the_committer_makes_no_cold_read_for_a_delegated_commit_or_query() {
 fn a_paused_or_crashed_replica_delays_few_writes() {
     run_on_cold_graph(Some(0), |cluster| async move {
         index_files(&cluster, 1, 200).await;
-        cluster.simulator.set_paused(cluster.get_server(3).process, true);
-        cluster.simulator.crash_process(cluster.get_server(4).process);
+        cluster.simulator.set_paused(get_server(&cluster, 3).process, true);
+        cluster.simulator.crash_process(get_server(&cluster, 4).process);
         let latencies = index_files(&cluster, 11, 200).await;
         let failure_count = cluster.sum_counter(Counter::FailedDelegations);
         assert!((1..=20).contains(&failure_count), "{failure_count} failed calls");
         assert!(latencies[399] < Duration::from_millis(1500), "{latencies:?}");
 
-        (1..3).for_each(|it| cluster.simulator.set_paused(cluster.get_server(it).process, true));
+        (1..3).for_each(|it| cluster.simulator.set_paused(get_server(&cluster, it).process, true));
         index_files(&cluster, 16, 200).await;
     });
 }

@@ -1,0 +1,91 @@
+//! Warms the successors' caches: they evaluate some of the committer's writes and discard the results.
+//!
+//! A successor is usually in another zone, whose shared cache lacks the blocks that validation reads.
+
+use std::panic::AssertUnwindSafe;
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use zograph_store::boxed_future;
+
+use super::Router;
+use crate::Transaction;
+use crate::committer::Committer;
+use crate::format::WRITE_ID_TREE;
+use crate::operations::Attempt;
+use crate::peer::HEARTBEAT_INTERVAL;
+use crate::replica::PREFETCH_TIMEOUT;
+
+const MAX_SAMPLE_BYTES: usize = 8 << 10;
+/// One write in this many is a sample, which bounds the gets that the successors add to a branch.
+const SAMPLE_PERIOD: u64 = 4;
+/// A new successor has an empty cache, and gets every write until it has had this many.
+const WARM_UP_COUNT: u64 = 4096;
+/// Per heartbeat.
+pub(super) const MAX_SAMPLE_COUNT: usize = 64;
+
+/// The samples that one successor has not yet received.
+#[derive(Default)]
+pub(super) struct SampleQueue {
+    /// Write IDs and payloads.
+    pub(super) samples: Vec<(String, Bytes)>,
+    write_count: u64,
+}
+
+impl Router {
+    pub(crate) fn sample_attempt(&self, committer: &Committer, attempt: &Attempt) {
+        // The successors would repeat the gets that a backlog waits for. The successor of a committer
+        // that delegates its reads finds the replicas warm.
+        if committer.has_cold_backlog() || committer.is_delegating_reads() {
+            return;
+        }
+        let Some(write) = attempt.request.get_write() else { return };
+        if write.payload.len() > MAX_SAMPLE_BYTES || write.job.is_some() {
+            return;
+        }
+        for queue in self.succession.sample_queues.lock().values_mut() {
+            queue.write_count += 1;
+            let is_sample = queue.write_count <= WARM_UP_COUNT
+                || queue.write_count.is_multiple_of(SAMPLE_PERIOD);
+            if is_sample && queue.samples.len() < MAX_SAMPLE_COUNT {
+                queue.samples.push((write.write_id.clone(), write.payload.clone()));
+            }
+        }
+    }
+
+    /// Never returns.
+    #[boxed_future]
+    pub(super) async fn evaluate_samples(&self, samples: &Mutex<Vec<(String, Bytes)>>) {
+        let context = &self.scope.context;
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let samples = std::mem::take(&mut *samples.lock());
+            let Some(published) = self.view.get_published().filter(|_| !samples.is_empty()) else {
+                continue;
+            };
+            let (evaluator, start) = (context.evaluator.clone(), Instant::now());
+            let key_generator = context.key_generator.clone();
+            let round = async move {
+                let snapshot = published.get_exact_snapshot();
+                let evaluate = async |(write_id, payload): (String, Bytes)| {
+                    // Every commit looks its write ID up, and finds none.
+                    let absent_id = write_id + "\0";
+                    let lookup = snapshot.get(WRITE_ID_TREE, absent_id.as_bytes());
+                    let mut transaction = Transaction::new(snapshot.clone());
+                    transaction.set_key_generator(&key_generator);
+                    drop(futures::join!(lookup, evaluator.evaluate(&payload, &mut transaction)));
+                };
+                samples.into_iter().map(evaluate).collect::<FuturesUnordered<_>>().count().await
+            };
+            let round = timeout(PREFETCH_TIMEOUT, AssertUnwindSafe(round).catch_unwind());
+            drop(context.pools.evaluations.spawn(round).await);
+            // Only expensive writes take longer than a few gets.
+            if start.elapsed() > PREFETCH_TIMEOUT / 2 {
+                sleep(start.elapsed()).await;
+            }
+        }
+    }
+}

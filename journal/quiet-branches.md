@@ -50,10 +50,23 @@ These four changes were measured only together.
 | The pin uses the position of the snapshot that is open | It used to replay the log for exact layers that only an adoption needs |
 | An adopting merge pins the latest fork point, and plans again at that version | A fork point of the version already opened needs one put in sequence for each version, and a busy `main` publishes about as many as fit |
 
+## Under load
+
+`zograph-bench fork-load` on `s3`, with six servers of a development build, the emulator and the generator on four cores of a busy machine; one run. `main` takes 125 commits a second.
+
+| Phase | p99, ms | p99 of `main`, ms |
+|---|--:|--:|
+| `main` alone | | 191 |
+| 150 forks a second | 474 | 186 |
+| 1,500 reads and 125 commits a second on 1,500 forks | 82 and 263 | 207 |
+| 100 merges a second | 493 | 187 |
+
+In another run, beside 100 commits a second, 1,500 forks at once finished in 5.9 s, and raised the p99 of `main` from 181 to 222 ms.
+
 ## What remains
 
 - Merges between two forks, dry runs, merges with conflicts and those of tokens with row rights are planned where they arrive.
 - After an adopting merge, a base that is no longer cached is still replayed.
-- A fork that has not queued still sends probes and early hedges, and costs about 24 requests.
+- A fork that has not queued still probes and hedges its creation early. Leaving that out for its first head alone saved about four requests.
 - At five agents a second, few share a fork point, and files take 190 KB for each, the checkpoints of `main` included.
 - The deletion could release the role in its own swap.

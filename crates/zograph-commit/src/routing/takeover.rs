@@ -21,6 +21,11 @@ use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
 
+/// The first head of a fork overlaps its fork point and its pin, so probes and early hedges gain little.
+fn is_first_quiet_head(head: &Head) -> bool {
+    head.is_quiet && head.sequence == 1
+}
+
 impl Router {
     /// Tries to replace `observed`, or to create the head. On success the role has an owner or the
     /// head has advanced, not necessarily through this process.
@@ -210,8 +215,11 @@ impl Router {
             let expected = known.or(observed).map(|stored| &stored.etag);
             // Many processes may contend for an existing head, and a store may fail overlapping swaps.
             let min_delay = put_latency * u32::from(observed.is_some() || try_index > 0);
-            let hedge_delay =
-                Speculation::choose(&self.heads, head.is_quiet).get_hedge_delay(&self.scope);
+            let speculation = match is_first_quiet_head(&head) {
+                true => Speculation::Minimal,
+                false => Speculation::choose(&self.heads, head.is_quiet),
+            };
+            let hedge_delay = speculation.get_hedge_delay(&self.scope);
             let swaps = self.race_swaps(&head, &bytes, expected, hedge_delay.max(min_delay));
             let _ = timeout(put_latency * 3 * (try_index + 1), swaps).await;
             let latest = match self.heads.has_advanced(head.sequence - 1) {
@@ -284,7 +292,7 @@ impl Router {
             _ = responses.recv() => {}
             () = self.heads.wait_for_sequence(head.sequence) => {}
             () = hedge => {}
-            () = probes, if options.probes_head && !self.heads.has_queued_creation.load(Ordering::Relaxed) => {}
+            () = probes, if options.probes_head && !is_first_quiet_head(head) => {}
         }
     }
 

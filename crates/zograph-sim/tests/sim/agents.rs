@@ -117,6 +117,7 @@ fn the_branch_of_an_agent_costs_at_most_70_requests_beside_a_busy_main() {
             };
             let agents = (0..agent_count).map(|index| run_agent(&cluster, index));
             futures::join!(write_main, join_all(agents));
+            println!("{agent_count} agents: {:?}", counts.lock());
             totals.push(sum_requests(&counts));
         }
         let request_count = (totals[1] - totals[0]) / AGENT_COUNT;

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use zograph_store::boxed_future;
 use zograph_table::FileNamer;
 
+use crate::context::FORK_ADMISSION_TIMEOUT;
 use crate::fork_points::{DeltaStack, ForkPoint, RowKey, RunningFork};
 use crate::format::{BulkEdit, Checkpoint, CheckpointTree, Head, LogState, OrderedRun};
 use crate::operations::{PinOperation, Request};
@@ -23,9 +24,6 @@ const COMMITTER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How often a fork starts again because a collector has raised the bounds past its fork point.
 const MAX_RETRY_COUNT: usize = 8;
-
-/// A fork that starts after this wait still has over half of the request timeout.
-pub(crate) const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Hedges and probes save a fork less than this time, so one that has queued for longer sends none.
 const MAX_URGENT_WAIT: Duration = Duration::from_millis(100);
@@ -45,8 +43,8 @@ impl Branch {
                 main.call_reachable_committer(&stored.head, PeerRequest::AdmitFork).await;
             }
         };
-        if timeout(ADMISSION_TIMEOUT, admission).await.is_err() {
-            let message = format!("the fork waited {ADMISSION_TIMEOUT:?} for other forks");
+        if timeout(FORK_ADMISSION_TIMEOUT, admission).await.is_err() {
+            let message = format!("the fork waited {FORK_ADMISSION_TIMEOUT:?} for other forks");
             return Err(Error::new(ErrorCode::Throttled, message));
         }
         self.0.heads.has_queued_creation.store(start.elapsed() > MAX_URGENT_WAIT, Relaxed);

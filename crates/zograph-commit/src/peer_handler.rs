@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use zograph_store::{decode_object, encode_object};
 
-use crate::forks::ADMISSION_TIMEOUT;
+use crate::context::FORK_ADMISSION_TIMEOUT;
 use crate::format::{Epoch, StoredHead};
 use crate::peer::{Envelope, PeerRequest, PeerResponse};
 use crate::{Branch, DatabaseId, Result};
@@ -149,7 +149,7 @@ async fn answer_as_committer(
         }
         PeerRequest::AdmitFork => {
             // After the timeout, the sender has refused the fork.
-            _ = timeout(ADMISSION_TIMEOUT, branch.0.fork_points.pacer.wait_for_start()).await;
+            _ = timeout(FORK_ADMISSION_TIMEOUT, branch.0.fork_points.pacer.wait_for_start()).await;
             PeerResponse::Acknowledged
         }
         PeerRequest::CreateForkPoint { min_position, keys } => {

@@ -38,6 +38,9 @@ use crate::{
 /// Leaves the HTTP layer time to answer within 25 s.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
 
+/// A fork that starts after this wait still has over half of the request timeout.
+pub(crate) const FORK_ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Timers that scale with the put latency would spin on a local directory without this minimum.
 const MIN_PUT_LATENCY: Duration = Duration::from_millis(10);
 

@@ -32,3 +32,28 @@ The figures are the slowest commit in the simulator, with seed 0, 400 servers an
 
 A failed handshake used to count as a closed port, so servers of two protocols would have taken the role from each other at every pause of the head. It now
 means that the peer runs and that only the store leads to it. Such a sender takes over only by the rule for stalls.
+
+A rolling restart of six real servers from a build with protocol 4 to one with protocol 5, at 200 commits/s and 100 reads/s, refused nothing and gave no wrong answer. The slowest commit
+took 775 ms, and the slowest read 2,320 ms. The older build still counted the failed handshake as a closed port.
+
+## Results
+
+The simulator, with 400 servers, 1,000 commits/s and 1,000 lookups/s, seeds 0 to 7:
+
+| Fault | Slowest commit, ms | Limit |
+|---|---|--:|
+| Graceful exit | 259 to 366 | 450 |
+| Kill | 231 to 484 | 600 |
+| Pause | 469 to 643 | 900 |
+| The committer's zone is paused (p99) | 464 to 875 | 1,500 |
+
+Six real servers on four busy cores, in the development profile, at 200 commits/s, one run each: 346 ms for an exit, 389 ms for a kill and 479 ms for a pause.
+
+A new committer delegates its cold reads, and used to send no samples meanwhile. With three handovers in a rolling deployment, the p99 of commits was 535 ms against a limit
+of 500. New successors now get their first samples regardless. Seed 0 then passed, on a build that also had other changes.
+
+## Still open
+
+- After a graceful exit, the slowest lookup took 466 to 549 ms with four of the eight seeds. The cause is not known.
+- A stale sender pings each dead first replica once. Members that exit together still stay in the list for about a minute.
+- 2,000 servers were not simulated with this rule.

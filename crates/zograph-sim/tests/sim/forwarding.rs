@@ -246,6 +246,9 @@ fn a_follower_of_a_replaced_committer_never_answers_with_a_stale_version() {
             let cluster = &session.cluster;
             let mut others = Vec::from_iter((0..SERVER_COUNT).filter(|it| !roles.contains(it)));
             let reader = others.pop().unwrap();
+            // As a member, it would replace the replicas that it cannot reach, and forward nothing.
+            let leave = |it: zograph::Database| async move { it.node().cluster().leave().await };
+            cluster.get_server(reader).call(leave).await.unwrap();
             others.push(roles[1]);
             for (&other, old) in
                 others.iter().flat_map(|it| [committer, follower, reader].map(|old| (it, old)))

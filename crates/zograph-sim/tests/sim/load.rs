@@ -34,6 +34,12 @@ fn exit_of_the_committer_delays_requests_briefly() {
 }
 
 #[test]
+#[should_panic(expected = "of Lookup in")]
+fn graceful_exit_delays_no_read_for_long() {
+    check_eight_seeds(CommitterExit);
+}
+
+#[test]
 fn kill_of_the_committer_delays_requests_briefly() {
     check_scenario(CommitterKill);
 }

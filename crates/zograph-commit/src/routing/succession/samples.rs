@@ -37,9 +37,8 @@ pub(super) struct SampleQueue {
 
 impl Router {
     pub(crate) fn sample_attempt(&self, committer: &Committer, attempt: &Attempt) {
-        // The successors would repeat the gets that a backlog waits for. The successor of a committer
-        // that delegates its reads finds the replicas warm.
-        if committer.has_cold_backlog() || committer.is_delegating_reads() {
+        // The successors would repeat the gets that a backlog waits for.
+        if committer.has_cold_backlog() {
             return;
         }
         let Some(write) = attempt.request.get_write() else { return };
@@ -48,8 +47,10 @@ impl Router {
         }
         for queue in self.succession.sample_queues.lock().values_mut() {
             queue.write_count += 1;
+            // The successor of a committer that keeps delegating its reads finds the replicas warm.
             let is_sample = queue.write_count <= WARM_UP_COUNT
-                || queue.write_count.is_multiple_of(SAMPLE_PERIOD);
+                || queue.write_count.is_multiple_of(SAMPLE_PERIOD)
+                    && !committer.is_delegating_reads();
             if is_sample && queue.samples.len() < MAX_SAMPLE_COUNT {
                 queue.samples.push((write.write_id.clone(), write.payload.clone()));
             }

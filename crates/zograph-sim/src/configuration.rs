@@ -25,6 +25,8 @@ pub enum Topology {
     /// A chain of nine forks, with re-created names and merges in both directions, beside
     /// collections and backups
     Chain,
+    /// Forks that are merged into `main`, soon deleted and created again, beside frequent collections
+    Agents,
 }
 
 pub(crate) struct Configuration {
@@ -43,8 +45,9 @@ impl Configuration {
         let workload = match topology {
             Topology::Flat => generate_workload_options(random),
             Topology::Chain => generate_chain_options(random),
+            Topology::Agents => generate_agent_options(random),
         };
-        let min_duration_ms = if topology == Topology::Chain { 40_000 } else { 5000 };
+        let min_duration_ms = if topology == Topology::Flat { 5000 } else { 40_000 };
         let action_count = if workload.filler_count > 0 { ACTION_COUNT / 2 } else { ACTION_COUNT };
         Self {
             cluster: generate_cluster_options(random, workload.filler_count > 0),
@@ -188,6 +191,28 @@ fn generate_chain_options(random: &Random) -> WorkloadOptions {
         retention_s: options.retention_s.or(Some(0)),
         max_think_time_ms: options.max_think_time_ms.min(1000),
         ..options
+    }
+}
+
+/// Most names are deleted most of the time, so that collections finalize them during the faults.
+fn generate_agent_options(random: &Random) -> WorkloadOptions {
+    use Action::*;
+    let [main, forks @ ..] = CHAIN_BRANCHES;
+    WorkloadOptions {
+        actions: vec![
+            (Commit, 15),
+            (ReadVersion, 10),
+            (Fork, 20),
+            (Delete, 50),
+            (Merge, 30),
+            (Collect, 20),
+            (Backup, 3),
+            (RaiseRetention, 1),
+            (Pin, 1),
+        ],
+        merge_pairs: forks.map(|fork| (main, fork)).to_vec(),
+        max_think_time_ms: random.choose_item(&[1000, 4000]),
+        ..generate_chain_options(random)
     }
 }
 

@@ -172,3 +172,15 @@ async fn later_collections_finish_a_finalization_that_was_killed_at_any_request(
         cluster.assert_undamaged().await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_merged_version_stays_readable_while_main_retains_the_merge() {
+    let (cluster, writer) = Cluster::create(1).await;
+    run_agent(&writer, "agent").await;
+    writer.set_retention("agent", 0).await;
+    for (duration, is_retained) in [(DAY, true), (EIGHT_DAYS, false)] {
+        cluster.advance_time(duration).await;
+        writer.collect_all().await;
+        assert_eq!(is_readable(&cluster, "agent", 2).await, is_retained);
+    }
+}

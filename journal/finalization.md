@@ -38,3 +38,39 @@ Three smaller changes keep the rest of a collection linear. They were not timed 
 - The pins of one segment are one range. Each pin used to read the segment's checkpoint again.
 - The policy skips a deleted name that retains all its versions, which its entry now shows. It looks names up in a lineage of over 256 rows for each name, instead of scanning it.
 - A collection of one branch reads the active heads instead of listing all, if that takes fewer requests.
+
+## Measurements
+
+Each agent forks, commits one row, merges and deletes. The emulator's `s3` profile shares two cores of a busy machine with the collector.
+
+3,000 branches, `quick` builds, three alternating runs each. The rate includes two further collections, and about 2 s of fixed time for each of the three.
+
+| | Branches a second | First collection, s | Its CPU time, s |
+|---|---|---|---|
+| Before | 45, 47, 44 | 63, 62, 61 | 61, 62, 60 |
+| After | 157, 128, 157 | 15, 18, 15 | 7.2, 8.2, 6.7 |
+
+With 20,000 branches, one collection of a development build took 72 s and 281 MiB, which is 277 a second. The goal of 300 is missed. The collector and the emulator
+need about 3.8 ms of CPU for each name, so two cores limit the rate; more have not been measured. Store requests of that run, with the start of each process:
+
+| | No deleted names | 20,000 |
+|---|--:|--:|
+| Listing, after the collection | 43 | 48 |
+| Idle `gc`, after the collection | 150 | 167 |
+| Listing, within the retention | 33 | 58 |
+| First `gc`, within the retention | 195 | 554 |
+| Second backup, within the retention | 103 | 280 |
+
+The last three rows probably follow the log of `main` and the witnesses, which was not separated. 100,000 names were not measured.
+
+## Can the tests fail?
+
+One build had a switch for each of six rules: the setter's fence, the second read of the retention, and the four conditions on pins. Five made a test fail.
+The sixth, that the holder's commit has expired, got its test afterwards. Only one of six simulated chains finalized any name, so the simulator
+now has `--topology agents`, in which each of six runs did.
+
+## What remains
+
+- One listing of all submitted requests could replace one for each name, and the pins on `main` could be released in batches.
+- A branch that was merged twice into another fork, or into a deleted one, still takes the old steps.
+- `verify --all-branches` reached 1.6 GiB with 20,000 deleted names within their retention. The cause has not been examined.

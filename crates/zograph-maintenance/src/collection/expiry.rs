@@ -49,7 +49,7 @@ impl Collector {
     pub(super) async fn expire_history(&self, branch: &Branch) -> Result<Vec<Pin>> {
         let observation = self.observe_head(branch).await?;
         let mut roots = self.read_roots(branch).await?;
-        if !self.options.dry_run && prepare_expiry(&roots).await? {
+        if !self.options.dry_run && prepare_expiry(&roots, observation).await? {
             roots = self.read_roots(branch).await?;
         }
         for _ in 0..MAX_STEP_RETRIES {
@@ -91,7 +91,10 @@ impl Collector {
 }
 
 /// Removes what would hold the bounds back. Returns whether the branch may have changed.
-async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> {
+async fn prepare_expiry(
+    Roots { branch, snapshot, .. }: &Roots,
+    observation: HeadObservation,
+) -> Result<bool> {
     let (control, mut snapshot) = (snapshot.get_control(), snapshot.clone());
     let is_busy =
         !control.jobs.is_empty() || control.get_checkpoint_position() < control.sealed_position;
@@ -101,7 +104,7 @@ async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> 
         // A needless second checkpoint would leave the first one stored for a further retention.
         snapshot = branch.read_state_after_checkpoint().await?;
     }
-    let needs_checkpoint = has_superseded_states_in_tail(&snapshot);
+    let needs_checkpoint = has_superseded_states_in_tail(&snapshot, observation.position);
     if needs_checkpoint {
         // The older segments expire without it, and the store may have no space until they have.
         timeout(CHECKPOINT_TIMEOUT, branch.checkpoint()).await.unwrap_or(Ok(()))?;
@@ -110,10 +113,11 @@ async fn prepare_expiry(Roots { branch, snapshot, .. }: &Roots) -> Result<bool> 
 }
 
 /// Only whole segments expire, so these states would stay forever on a branch that is idle.
-fn has_superseded_states_in_tail(snapshot: &Snapshot) -> bool {
+/// Runs after `start_position` do not count: a checkpoint during this collection can start a merge.
+fn has_superseded_states_in_tail(snapshot: &Snapshot, start_position: u64) -> bool {
     snapshot.version()
         > snapshot.get_control().checkpoint.map_or(0, |checkpoint| checkpoint.version)
-        || !snapshot.get_added_runs().is_empty()
+        || snapshot.get_added_runs().iter().any(|(position, _)| *position <= start_position)
 }
 
 /// Ignores the files with a sequence that the head has yet to reach. A restore or an interrupted

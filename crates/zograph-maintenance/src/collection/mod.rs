@@ -32,7 +32,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use zograph_commit::format::{Bounds, NameState, StoredHead};
+use zograph_commit::format::{Bounds, LogState, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
@@ -101,10 +101,11 @@ pub struct Collector {
     pin_permits: Semaphore,
 }
 
-/// The version in a head, and when the store wrote that head.
+/// The version and the position in a head, and when the store wrote that head.
 #[derive(Clone, Copy)]
 struct HeadObservation {
     version: u64,
+    position: u64,
     modified_ms: u64,
 }
 
@@ -387,8 +388,9 @@ impl Collector {
             Err(StoreError::NotFound { .. }) => return Err(branch.create_not_found_error()),
             result => result?,
         };
-        let version = StoredHead::decode(key, object.bytes, object.etag)?.head.state.version;
-        let observation = HeadObservation { version, modified_ms: object.modified_ms };
+        let LogState { version, position, .. } =
+            StoredHead::decode(key, object.bytes, object.etag)?.head.state;
+        let observation = HeadObservation { version, position, modified_ms: object.modified_ms };
         self.state.lock().observations.insert(owner, observation);
         Ok(observation)
     }

@@ -95,6 +95,13 @@ fn every_promise_holds_and_every_rare_path_runs() {
 }
 
 #[test]
+fn every_promise_holds_for_short_lived_forks() {
+    let summary = run_seeds(0..CHAIN_SEED_COUNT, zograph_sim::Topology::Agents, 2, |_, _| {});
+    let advice = "run `zograph-sim --topology agents --seed SEED --log debug`";
+    assert_eq!(summary.failures, BTreeMap::new(), "{advice}");
+}
+
+#[test]
 fn every_promise_holds_on_chains_of_forks() {
     let summary = run_seeds(0..CHAIN_SEED_COUNT, Chain, 2, |_, _| {});
     let advice = "run `zograph-sim --topology chain --seed SEED --log debug`";

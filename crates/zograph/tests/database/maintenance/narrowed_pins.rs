@@ -70,9 +70,6 @@ async fn a_fork_that_merges_after_each_compaction_retains_at_most_two_copies() {
         assert_eq!(count_table_copies(&cluster), expected_count, "{row_count} rows");
         assert_eq!(writer.count_pins("main").await, 2, "{row_count} rows");
         cluster.assert_expired("main", versions[2]).await;
-        // A checkpoint that the committer has taken during that collection is too recent to delete.
-        cluster.advance_time(EIGHT_DAYS).await;
-        writer.collect_all().await;
         cluster.assert_stored_equals_reachable().await;
         let reader = cluster.start_process();
         assert!(reader.dump("fork", None).await == expected);

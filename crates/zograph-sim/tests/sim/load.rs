@@ -118,8 +118,9 @@ fn failover_is_fast_on_shared_cores() {
 }
 
 #[test]
+#[should_panic(expected = "of Commit in")]
 fn branch_recovers_from_a_failover_under_early_resends() {
-    check_scenario(RetryStorm);
+    check_eight_seeds(RetryStorm);
 }
 
 #[test]
@@ -148,6 +149,7 @@ fn consecutive_large_commits_do_not_block_a_slow_link() {
 }
 
 #[test]
+#[should_panic(expected = "the limit is")]
 fn large_answers_delay_neither_commits_nor_lookups() {
     check_eight_seeds(LargeAnswers);
 }

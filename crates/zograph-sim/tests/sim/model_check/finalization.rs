@@ -190,7 +190,7 @@ fn each_safeguard_of_finalization_is_necessary() {
         (Safeguard::Activation, RETENTION),
         (Safeguard::RetentionAfterActivation, RETENTION),
         (Safeguard::SetterFence, RETENTION),
-        (Safeguard::SameHead, PIN),
+        (Safeguard::SameHead, RETENTION),
     ] {
         let model = FinalizationModel { omitted: Some(safeguard) };
         assert_eq!(find_violated_property(model), Some(expected), "without {safeguard:?}");

@@ -57,3 +57,4 @@ of 500. New successors now get their first samples regardless. Seed 0 then passe
 - After a graceful exit, the slowest lookup took 466 to 549 ms with four of the eight seeds. The cause is not known.
 - A stale sender pings each dead first replica once. Members that exit together still stay in the list for about a minute.
 - 2,000 servers were not simulated with this rule.
+- `retry-storm` misses its limit with seeds 0, 1 and 5 of 0 to 6. Before new successors got samples during delegation, it missed with seeds 0 and 5 of 0 to 7.

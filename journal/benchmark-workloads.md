@@ -65,3 +65,27 @@ landed 32,708 a second at 318 / 2,380, with 7.7 cores in the committer.
 
 At `374f93a5`, which limits the chunks that load at once and counts a follower's misses differently, block gets at 1,000 commits/s rose from 0.04 to 0.18 a commit,
 and the read p99 from 1 s (one run) to 5 s. At 100 commits/s the read p99 fell from 1 s to 76 and 91 ms in two of three runs. The changes were not measured separately.
+
+## A regression at full size
+
+`6599e392` collapses at 1,000 commits/s from empty caches. [`docs/performance.md`](../docs/performance.md#the-full-graph) has each run. These are p99s in ms, three runs each, on different machines of one size:
+
+| Beside 2,000 reads/s | `374f93a5`: commits | Reads | `6599e392`: commits | Reads | Cores of all servers |
+|---|---|---|---|---|---|
+| 100 small | 205, 186, 192 | 3,029, 76, 91 | 176, 190, 202 | 89, 91, 88 | 3.6 to 4.5 |
+| 1,000 small | 183, 210, 206 | About 5,040 | inf, inf, 4,974 | inf, inf, 1,115 | 18.4, 17.5* |
+| 1,000 indexer | 199, 186, 199 | 3,031 to 4,051 | inf, inf, 14,669 | 4,343 to 16,232 | 20.3, 22.2* |
+| 3,000 small | 16,302, 11,040, 12,512 | Many fail | inf | 3,898 to 13,996 | 23.7 to 25 |
+
+\* The second run reported almost no store requests, so its meter probably started late, and is left out.
+
+**The cause has not been bisected.** Between the two commits are the new flow control (10664cb6), reads by rank without the committer's limit (36e317d0),
+the [cheaper lookups and wake-ups](commit-cpu.md#wake-ups-allocation-and-lookups) (8330c037 to 2af0af0c), and a change of the generator (a03d49e8). None had run at full size by itself.
+
+- The committer used at most 1.3 cores, but the generator's p99 lag was 0.3 to 3.7 s in all collapsed runs, so the machine lacked CPU. The host delayed its CPUs for only 5 to 30 s in a round.
+- 49 to 72% of the commits of the first 5 s were refused at 1,000/s. The most frequent refusal was that of the commit queue in eight of nine runs.
+- First suspect: a queue that overflows once now shrinks to what the previous 400 ms sequenced, which on a cold committer is near its minimum of 128. Resends then keep it full.
+  That would also explain 40,000/s on 1 M rows, which has no reads and no block gets: 60% of the first 2 s were refused, and one run then reached a p99 of 238 ms in its last 2 s.
+- Second suspect: the old limit refused most reads while the caches filled, which left the CPU to commits.
+
+The next step is `small-1000` and `commits --rate 1000` on 10664cb6, on its parent and on 64e3dee5, and one run with a load that rises slowly.

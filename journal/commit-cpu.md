@@ -55,6 +55,36 @@ in the first 10 s, evaluate nearly every write at that rate. In the profile, val
 So the likely cause is saturation, and no single defect. At the 381 and 475 µs above, 40,000 a second need 15 and 19 of the 32 hardware threads, beside the generator and the emulator.
 The test is to run both releases at 30,000 a second: their p99 should then be equal.
 
+That test has not been run. Three unprofiled runs of `7ff3b1a4` on 32 cores, without link-time optimization, do show saturation: 20,500 to 34,100 of 40,000 a second landed, the servers
+used 17 to 20 cores and the generator 4, 56 to 99 threads were runnable, and the host took 6 to 14%. A full queue refuses with a `Retry-After` of 1 s, so p99s of 1.4 and 2.4 s fit one and two refusals.
+The committer's profile was flat: evaluation 46%, of which the lookups for the counts are 16 points, system calls 13%, and the sequencer 7%.
+On a host that took less, 0.2.0 had a p99 of 324 to 675 ms with 19.5 cores, so its 1,416 ms is no fixed property of that release.
+
+The roofline, at 200 µs in the committer: the sequencer's 7.5% allow about 65,000 commits a second. The machine ends sooner, since 40,000 a second at 490 µs in the servers and 120 µs in the generator need 24 of its 32 hardware threads.
+
+### Wake-ups, allocation and lookups
+
+One build had a switch for each change, and two or three clusters ran at the same time on ten cores of a busy machine. Each figure is the servers' CPU per commit that one change saved in one such run.
+"Cached" is 4,000 small commits/s through 4 servers on 1 M rows, about 450 µs each. "Cold" is 400/s through 60 servers on an eighth of the full graph, about 4.1 ms each.
+
+| Change | Cached | Cold |
+|---|---|---|
+| A connection's task that wakes itself is polled again at once. Tokio would unpark a second thread | 2, 7, 6% | 7, 5, 9% |
+| Each thread reuses the small blocks that it has just freed, in front of mimalloc | 5, 6, 4% | 3, 6%; 16% in an overloaded run |
+| An owner with spare memory keeps decoded blocks | | 12, 16, 16% |
+| No comparison with empty bounds, and no locks to read the cache's capacity. These had no switch, so the figure includes other commits of that hour | 4, 4% | |
+| A replica's results are checked in one pass | | +10, −16%: only noise |
+| Two warm evaluations earn a cold one, instead of 16 (3,000/s with 32 MiB of cache) | 17, 0% | |
+| All, against `7632f021` | 11, 13, 10% | 23% |
+
+On 32 cores at 40,000/s the sum did not show: `6599e392` used 17.7 to 21 cores, resent refusals included, and was [slower than 0.2.0](benchmark-workloads.md#a-regression-at-full-size).
+An indexer commit still costs the committer about 750 µs at 1,500/s, as before. Of that, scans of replaced ranges in the memtables take 12%, and checkpoints and merges 14%.
+
+| Not kept | Result |
+|---|---|
+| A connection with 64 unanswered calls waits 1 ms for further frames | −1, 4 and −1% |
+| mimalloc never returns pages to the system; huge pages | 3% each in one run, for 6 and 9% more memory |
+
 ## Replaced files
 
 The guess was right that the hottest file's replacements, 25 a second, are evaluated one after another. But that is harmless at 20 ms each. Three

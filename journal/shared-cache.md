@@ -17,7 +17,7 @@ and that sending the keys to the owner raises it to 2,010–2,430. The choices b
 | What is batched? | The lookups in one block. The transport already merges the frames for one peer into one write | One call for each owner: among 400 owners it finds little to merge, one miss delays all hits, and a hedge would have to split it again |
 | How does a lookup's result reach its caller? | As an *excerpt*: a block with only the rows of the range, cached and shared in flight like any block. Scans, absent keys and callers that poll once and retry need no code of their own | A second path with a negative row cache |
 | When does a caller take the whole block or filter? | At once if its run fits the cache and there is free space. Otherwise a block at its third recent call, and a filter at its 16th absent key. "Recent" is a direct-mapped table with a slot for each block that the cache holds | Loading a filter at the first absent key, as a single server does: the full graph has 2 GB of filters |
-| Does the owner keep decoded blocks? | No. They are 3.4 times as large, and callers keep the hot ones. For absent keys it decodes only the key column | |
+| Does the owner keep decoded blocks? | While it has 256 hits for each miss with a full cache, since they are 3.4 times as large. That [saved](commit-cpu.md#wake-ups-allocation-and-lookups) 12 to 16% of all CPU | Never, the first choice: decoding was a third of an owner's time. While there is free space: dead chunks fill every cache in the end |
 | How is memory divided between chunks and local blocks? | Not at all. One eviction policy holds both, so an idle server has only chunks, and a committer mostly indexes | A fixed half would leave a committer 64 MiB, less than the indexes of the full graph |
 | What if the data exceeds all caches? | A full owner fetches only the blocks asked for, and a whole chunk at its fourth recent miss | Always fetching 1 MiB would make three servers slower than one |
 | How fast do empty caches fill? | A group has 64 chunk loads in flight on average. A member of a larger group idles after each load for a multiple of its duration. Other misses read only their blocks | Eight loads for each member; see below |
@@ -81,9 +81,34 @@ Decoding only the keys, the cheaper handshake, the limit on chunk loads and the 
 - **An owner that answers probes works.** One without a route to the store does not. With two of three servers in that state, most calls hung, the hedge budget emptied, and
   the p99 was 20 s. Now an owner declines misses while its loads are stalled, and a successful fallback earns a token.
 
+## A long history of write IDs
+
+A write ID is nearly always absent, but its lookup read blocks until 16 absent keys had earned the filter. It now loads the filter first, and filters share chunks of 128 KiB.
+These are 400 small commits/s through 40 servers of 16 MiB on an eighth of the graph, two runs each. The first two rows ran side by side, and the third later.
+
+| Earlier random write IDs | p99, ms | Block gets a commit | All servers' CPU a commit, ms |
+|---|---|---|---|
+| 3.46 M, before both changes | 230, 242 | 0.59, 0.79 | 6.0, 6.4 |
+| 3.46 M | 241, 219 | 0.45, 0.47 | 5.7, 5.7 |
+| None | 224, 232 | 0.42, 0.39 | 4.8, 4.8 |
+
+At an estimated 50 bytes each, those IDs are ten times one cache. Caches of 256 MiB would need about 50 M commits, which was not run.
+
+## Attempts at a faster start
+
+1,000 indexer commits/s through 100 servers on an eighth of the graph, without reads, two runs each. Neither change was kept.
+
+| Variant | p99 of the first second, ms | Of the second |
+|---|---|---|
+| Unchanged | 1,330, 1,538 | 625, 957 |
+| A replica whose reads time out is called again, up to twice | 1,090, 1,606 | 296, 856 |
+| A quarter of the chunk loads in flight | 1,490, 1,382, with 1.8 times the misses | 854, 556 |
+
+Taking a block at its eighth call instead of its third saved 1% of the CPU in two runs, and 9% in an overloaded one. It was not kept.
+
 ## Not done
 
-- Each filter partition is a chunk, which is too fine for the 4 KiB partitions of the write-ID index. Group them as blocks are grouped.
+- Lookups are not batched by owner. A commit's six calls go to about five of 16 owners, or to six of 400, so only a delay would form batches.
 - A disk cache holds only the blocks that were asked for, not whole chunks, and does not count in a member's weight. Data of many times the group's memory needs both.
 - A busy committer or follower owns as many chunks as an idle server.
 - Idle connections exchange a heartbeat every 2 s for five minutes. When all 400 servers read, that is hundreds of messages a second for each.

@@ -1,5 +1,7 @@
 # Followers
 
+This design has been replaced by [replicas](replicas.md).
+
 ## Problem
 
 Reads were forwarded to the committer, up to 4,000 a second; beyond that every server loaded the branch. With 400

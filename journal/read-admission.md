@@ -1,5 +1,7 @@
 # Admitting reads
 
+This design has been replaced by [replicas](replicas.md).
+
 ## Problem
 
 A step to 30,000 reads/s through 400 servers stopped commits, and so did a slow ramp. The [guess](followers.md#what-failed) was

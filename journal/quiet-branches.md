@@ -70,3 +70,8 @@ In another run, beside 100 commits a second, 1,500 forks at once finished in 5.9
 - A fork that has not queued still probes and hedges its creation early. Leaving that out for its first head alone saved about four requests.
 - At five agents a second, few share a fork point, and files take 190 KB for each, the checkpoints of `main` included.
 - The deletion could release the role in its own swap.
+
+## Backdated commits
+
+A commit's time comes from the store's last response, which the listings of the inbox had kept recent. Without them, a model tester saw a commit backdated
+by 27 s, and `gc` deleted its branch as idle 14 s later. A committer whose process has had no response for 1.5 s now first reads one byte of the head.

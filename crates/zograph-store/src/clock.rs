@@ -168,6 +168,12 @@ impl StoreClock {
         self.0.lock().is_contradicted
     }
 
+    /// Whether the last response is so old that a commit would get its time instead of the present one.
+    pub(crate) fn is_stale(&self) -> bool {
+        let max_age_ms = u128::from(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
+        self.0.lock().response.is_some_and(|it| it.end.elapsed().as_millis() > max_age_ms)
+    }
+
     pub(crate) fn estimate_ms(&self) -> Option<u64> {
         self.0.lock().estimate.map(|estimate| estimate.extrapolate_us(Instant::now()) / 1000)
     }

@@ -42,6 +42,20 @@ impl Store {
         self.estimate_commit_time_ms()
     }
 
+    /// Updates the estimate of the store's time if this process has been idle. The object `key` must exist.
+    #[boxed_future]
+    pub async fn refresh_stale_clock(&self, key: &str) {
+        if !self.shared.clock.is_stale() {
+            return;
+        }
+        let result = timeout(CLOCK_PROBE_TIMEOUT, self.get_range(key, 0..1)).await;
+        // A directory reports its time only for a put.
+        if matches!(result, Ok(Ok(_))) && self.shared.clock.is_stale() {
+            self.start_clock_probe();
+            let _ = timeout(CLOCK_PROBE_TIMEOUT, self.shared.clock_probe.lock()).await;
+        }
+    }
+
     /// Reads the store's clock in the background, unless that is in progress.
     pub(crate) fn start_clock_probe(&self) {
         let Ok(guard) = self.shared.clock_probe.clone().try_lock_owned() else { return };

@@ -136,6 +136,7 @@ async fn write_audit_record(
     transaction: &mut Transaction,
 ) -> Result<()> {
     let index: u64 = transaction.get_row(SETTING_TREE, AuditRecord::COUNT_KEY).await?.unwrap_or(0);
+    scope.store().refresh_stale_clock(scope.name().head_key()).await;
     let time_ms = scope.store().read_commit_time_ms().await;
     let ChangeId { write_id, author, .. } = id.clone();
     let record = AuditRecord { index, time_ms, author, write_id, change };

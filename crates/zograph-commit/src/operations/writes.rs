@@ -79,6 +79,10 @@ async fn decide_write(
     if transaction.snapshot().version() == 0 && scope.name().as_str() == MAIN_BRANCH {
         complete_catalog(transaction);
     }
+    // Only the committer of a fork keeps its role without any store request.
+    if scope.name().as_str() != MAIN_BRANCH {
+        scope.store().refresh_stale_clock(scope.name().head_key()).await;
+    }
     let time_ms = scope.store().read_commit_time_ms().await;
     transaction.commit = Some(CommitInfo {
         write_id: write.write_id.clone(),

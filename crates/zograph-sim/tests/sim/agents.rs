@@ -98,7 +98,7 @@ async fn run_agent(cluster: &Cluster, index: u64) {
 }
 
 #[test]
-fn the_branch_of_an_agent_costs_at_most_70_requests_beside_a_busy_main() {
+fn the_branch_of_an_agent_costs_at_most_80_requests_beside_a_busy_main() {
     const AGENT_COUNT: usize = 100;
     const PERIOD: Duration = Duration::from_secs(50);
     run_cluster(24, |cluster| async move {
@@ -121,7 +121,7 @@ fn the_branch_of_an_agent_costs_at_most_70_requests_beside_a_busy_main() {
             totals.push(sum_requests(&counts));
         }
         let request_count = (totals[1] - totals[0]) / AGENT_COUNT;
-        assert!(request_count <= 70, "{request_count} requests for each agent");
+        assert!(request_count <= 80, "{request_count} requests for each agent");
         let query = "MATCH (n:Note) WHERE n.key STARTS WITH 'agent-' RETURN count(*)";
         let run_query = |it: Database, request| async move { it.query(request).await };
         let answer = send_request(&cluster.get_server(0), json!({"query": query}), run_query).await;
@@ -206,5 +206,18 @@ fn a_merge_reads_its_base_from_the_creation_of_the_fork() {
         let response = send_request(&command, json!({"source": "fork"}), merge).await;
         assert_eq!(response.tables, ["Note"]);
         assert!(counts.lock()["Get intents"] <= 20, "{counts:?}");
+    });
+}
+
+#[test]
+fn a_commit_on_an_idle_fork_has_the_present_time() {
+    run_cluster(1, |cluster| async move {
+        let server = cluster.get_server(0);
+        fork_main(&server, "fork").await;
+        sleep(Duration::from_secs(40)).await;
+        insert_notes(&server, "fork", 0, 1).await;
+        let time_ms = cluster.store.inspect_head("fork", |head| head.state.time_ms).unwrap();
+        let lag_ms = cluster.simulator.read_clock_ms().abs_diff(time_ms);
+        assert!(lag_ms < 3_000, "the commit's time is off by {lag_ms} ms");
     });
 }

@@ -1,6 +1,7 @@
 //! Execution of plans.
 
 mod aggregate;
+mod alternatives;
 mod batch;
 mod changes;
 mod concurrent;
@@ -15,18 +16,22 @@ mod loops;
 mod operation;
 mod pipeline;
 mod prefetch;
+mod procedure;
 mod profile;
 mod properties;
 mod ranges;
 mod reach;
+mod read_order;
 mod read_queue;
 mod regex_match;
 mod result;
 mod scan;
 mod scheduler;
+pub(crate) mod search;
 mod shortest;
 mod sink;
 mod sort;
+mod sorted_scan;
 mod subquery;
 mod traverse;
 mod write;
@@ -41,6 +46,7 @@ use concurrent::{Items, stream_items};
 pub(crate) use job::JobRun;
 use join::JoinTables;
 use parking_lot::Mutex;
+pub use procedure::ProcedureCall;
 use profile::Profiler;
 use read_queue::Ticket;
 pub(crate) use read_queue::{QueueEntry, ReadQueue, TICKET};

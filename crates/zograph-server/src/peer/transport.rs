@@ -16,9 +16,10 @@ use zograph_commit::{Lane, Transport, TransportError};
 
 use super::frames::{
     CANCELLATION_BIT, Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length,
-    get_permit_count, write_frames,
+    create_heartbeat, get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, StoreClaim, connect_to_peer, create_other_store_error};
+use super::liveness::{Liveness, Side};
 use crate::repoll::repoll_when_woken;
 
 /// The time limit for name resolution, TCP, TLS and the upgrade together.
@@ -133,9 +134,14 @@ impl ConnectionTask {
         let peer = self.route.address.as_str();
         let stream = self.open_stream().await?;
         let (reader, writer) = tokio::io::split(stream);
+        let liveness = Liveness::default();
+        let has_calls = || !self.connection.calls.lock().pending.is_empty();
+        let send_heartbeat = || drop(self.connection.queue.send(create_heartbeat()));
         let result = tokio::select! {
-            result = self.deliver_replies(FrameReader::new(reader)) => result,
-            result = write_frames(writer, queue) => result,
+            biased;
+            result = self.deliver_replies(FrameReader::new(reader, &liveness)) => result,
+            result = write_frames(writer, queue, &liveness) => result,
+            error = liveness.monitor_connection(Side::Caller, has_calls, send_heartbeat) => Err(error),
             () = self.unregister_when_idle() => Ok(()),
         };
         result.map_err(|error| {
@@ -197,7 +203,7 @@ impl ConnectionTask {
 
     async fn deliver_replies(
         &self,
-        mut reader: FrameReader<impl tokio::io::AsyncRead + Unpin>,
+        mut reader: FrameReader<'_, impl tokio::io::AsyncRead + Unpin>,
     ) -> io::Result<()> {
         loop {
             let frame = reader.read_frame().await?;

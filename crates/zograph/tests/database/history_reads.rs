@@ -119,3 +119,81 @@ async fn many_branches_are_verified_and_collected_concurrently() {
     assert!(round_trip_count < 100, "{round_trip_count} round trips");
     assert!(get_count < 20 * BRANCH_COUNT, "{get_count} gets");
 }
+
+#[tokio::test(start_paused = true)]
+async fn subscribers_of_the_feed_share_their_reads_of_rows() {
+    const SUBSCRIBER_COUNT: u64 = 30;
+    let harness = Harness::create_in(create_delayed_store(2)).await;
+    let version = harness.commit("main", upsert_files("f", 20_000, -1)).await;
+    for size in 0..3 {
+        let upsert_row = |index: i64| upsert_file(&format!("f{:06}", index * 200 + size), size);
+        harness.commit("main", Json::from_iter((0..100).map(upsert_row))).await;
+    }
+    let read_pages = async |peer: &Harness, subscriber_count| {
+        let request = json!({"after_version": version, "limit": 1000});
+        let read_page = |_| peer.database.get_changes(parse(request.clone()));
+        let pages = futures::future::try_join_all((0..subscriber_count).map(read_page)).await;
+        let statistics = peer.database.node().tables().get_cache_statistics();
+        (pages.unwrap(), statistics.hit_count + statistics.miss_count)
+    };
+    let ((expected_pages, single_count), ..) =
+        measure_read(&harness, async |peer| read_pages(peer, 1).await).await;
+    let ((pages, access_count), ..) =
+        measure_read(&harness, async |peer| read_pages(peer, SUBSCRIBER_COUNT).await).await;
+    assert!(pages.iter().all(|page| *page == expected_pages[0] && !page.changes.is_empty()));
+    assert!(
+        access_count < single_count * SUBSCRIBER_COUNT / 3,
+        "{access_count} block accesses, against {single_count} for one subscriber"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_page_of_shared_commits_reads_only_the_head() {
+    let harness = Harness::create_in(create_delayed_store(2)).await;
+    let version = harness.commit("main", json!([upsert_file("a", 0)])).await;
+    for size in 1..=20 {
+        harness.commit("main", json!([upsert_file("a", size)])).await;
+    }
+    let read_pages = async |peer: &Harness| {
+        let count_gets = || peer.database.store().get_statistics().get.request_count;
+        let read_page = || peer.database.get_changes(parse(json!({"after_version": version})));
+        // Each page has the cached commits and one more segment.
+        for _ in 0..20 {
+            read_page().await.unwrap();
+        }
+        let initial_get_count = count_gets();
+        (read_page().await.unwrap().commits.len(), count_gets() - initial_get_count)
+    };
+    // Without a cursor, one read of the head checks `after_version` and another starts the page.
+    assert_eq!(measure_read(&harness, read_pages).await.0, (20, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_commits_keep_the_limit_and_the_table_of_each_subscriber() {
+    let harness = Harness::create(3).await;
+    let version = harness.commit("main", json!([upsert_file("a", 0)])).await;
+    for size in 1..=6 {
+        let path = format!("b{size}");
+        let mutations = [upsert_file("a", size), upsert_file(&path, 0), upsert_import("a", &path)];
+        harness.commit("main", json!(mutations)).await;
+    }
+    let read_feed = async |reader: &Harness, table: Option<&str>, limit: usize| {
+        let mut request = json!({"after_version": version, "table": table, "limit": limit});
+        let (mut changes, mut commits) = (Vec::new(), Vec::new());
+        while commits.len() < 6 {
+            let page = reader.database.get_changes(parse(request)).await.unwrap();
+            assert!(page.changes.len() <= limit && page.commits.len() <= limit);
+            request = json!({"cursor": page.next_cursor, "table": table, "limit": limit});
+            changes.extend(page.changes);
+            commits.extend(page.commits);
+        }
+        (changes, commits)
+    };
+    for limit in [2, 100, 1, 3, 4, 7] {
+        for (table, change_count) in [(None, 18), (Some("File"), 12)] {
+            let expected = read_feed(&harness.open_peer().await, table, 100).await;
+            assert_eq!(expected.0.len(), change_count);
+            assert_eq!(read_feed(&harness, table, limit).await, expected, "{table:?}, {limit}");
+        }
+    }
+}

@@ -14,14 +14,14 @@ The rejected options below were judged by argument, not built.
 | **One job on `main`, which every collector reads after its roots and before it deletes** | Chosen. A killed backup holds nothing after 10 s |
 
 A collector skips its deletions instead of waiting, or a stuck backup would hang every `gc`. It does so only once; see
-`bugs/backups-stop-collection.md`. Safety needs the job only while the heads are read, and that is confirmed afterwards.
+`bug-backups-stop-collection.md`. Safety needs the job only while the heads are read, and that is confirmed afterwards.
 Later, a lost job can only cause a missing object and another attempt.
 
 ## Heads that are valid together
 
 Heads are read at different times, and branches merge each other, so no order of reads is enough. A fork's or merge's
 commit needs its pin on the source, and a later deletion of the source needs that commit. The backup reads all heads
-again, and advances those that lack something; see `bugs/backup-deletion-without-merge.md`. Requiring two equal sets
+again, and advances those that lack something; see `bug-backup-deletion-without-merge.md`. Requiring two equal sets
 would never end under writes.
 
 ## Replacing the destination's heads

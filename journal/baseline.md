@@ -29,9 +29,3 @@ zograph-bench naive --duration 120
 
 With 4 servers the same machine took 10,000 commits/s at 147 ms p50 and 257 ms p99 (20 s).
 `overload.md` describes how this version collapsed after a stall at a higher rate.
-
-## 0.3.0
-
-No side-by-side comparison was completed. The baseline has no `zograph load`, so its benchmark cannot build a graph above `--scale 0.001`, and it cannot run the full-size cases.
-Its `zograph-bench` does drive 0.3.0: on 240 M rows, with 400 servers, 100 commits/s and 2,000 reads/s on 32 cores, the p50 was 115, 113 and 122 ms and the p99 183, 183 and 218 ms.
-The figures above are from a small graph, without reads, on 8 cores.

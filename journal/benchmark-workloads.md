@@ -68,7 +68,7 @@ and the read p99 from 1 s (one run) to 5 s. At 100 commits/s the read p99 fell f
 
 ## A regression at full size
 
-`6599e392` collapses at 1,000 commits/s from empty caches. [An earlier page of figures](earlier-measurements.md#the-full-graph) has each run. These are p99s in ms, three runs each, on different machines of one size:
+`6599e392` collapses at 1,000 commits/s from empty caches. [`docs/performance.md`](../docs/performance.md#the-full-graph) has each run. These are p99s in ms, three runs each, on different machines of one size:
 
 | Beside 2,000 reads/s | `374f93a5`: commits | Reads | `6599e392`: commits | Reads | Cores of all servers |
 |---|---|---|---|---|---|
@@ -79,7 +79,7 @@ and the read p99 from 1 s (one run) to 5 s. At 100 commits/s the read p99 fell f
 
 \* The second run reported almost no store requests, so its meter probably started late, and is left out.
 
-**The causes were [found later](cold-start-collapse.md).** Between the two commits are the new flow control (10664cb6), reads by rank without the committer's limit (36e317d0),
+**The cause has not been bisected.** Between the two commits are the new flow control (10664cb6), reads by rank without the committer's limit (36e317d0),
 the [cheaper lookups and wake-ups](commit-cpu.md#wake-ups-allocation-and-lookups) (8330c037 to 2af0af0c), and a change of the generator (a03d49e8). None had run at full size by itself.
 
 - The committer used at most 1.3 cores, but the generator's p99 lag was 0.3 to 3.7 s in all collapsed runs, so the machine lacked CPU. The host delayed its CPUs for only 5 to 30 s in a round.

@@ -45,21 +45,3 @@ freeze during the handshake, the upload or the response; it was not built. CPU f
 | `SimpleQueue`, checks every 100 ms | 0.47 to 0.49 ms | 0.60 to 0.64 ms |
 
 The rows were measured at different loads. A saturated process of 200 threads commits 20 to 30% less than before.
-
-## The rules of the clients
-
-| Situation | The client |
-|---|---|
-| Normal | Sends each call to the server with the fewest pending requests |
-| A server fails or throttles | Resends to another, and avoids that one for 1 s. So a restarted server gets its share again |
-| A request takes twice its endpoint's mean latency plus four deviations, and at least 50 ms | Sends a copy, under the same write ID, to another server or again to a sole load balancer. The first success counts |
-| Copies do not help, as under overload | Sends at most 10, and one more for every 10 calls. A copy that is answered quickly is free |
-| Many calls are refused or fail | Pays for resends from the same budget: at most 200, and two more for every success. Beyond that, its calls take turns to resend, 10 a second, until `retry_timeout_s` |
-| A server with a pending request is silent for 0.25 s | Probes its `/readyz`. After another 0.25 s of silence, sends the request elsewhere whatever the budget, and avoids the server until it answers |
-| One copy is refused | Waits for the others. If one is lost or its server frozen, the write's status decides |
-| `store_denied` | Tries each other server once, then raises `StoreDeniedError` |
-
-A frozen server thus delays a call by about 0.5 s at most. If it was the branch's committer, calls also wait for its
-successor. Uploads, streams, long polls, bodies above 1 MiB and changes of tags, pins and the retention get a copy only if their
-server is frozen. Python leaves a stream that has begun once its server has ignored a probe for 2 s. A change without a write ID
-goes to a server that has just answered `/readyz`, and gets no copy.

@@ -28,7 +28,7 @@ Block and disk caches need nothing: their keys have a file's random nonce, and b
 
 A read of a cached version makes no request, so it could serve a deleted database forever. A blocking check would add a
 round trip to most such reads of a quiet server, and fail them during an outage. The check first ran in the background,
-at most every 10 s, which gave wrong answers: see `bugs/cached-history-after-restore.md`.
+at most every 10 s, which gave wrong answers: see `bug-cached-history-after-restore.md`.
 
 ## Lost heads
 
@@ -51,11 +51,11 @@ separate object for the database: the head of `main` has the ID, and every proce
 Nothing stored can tell a store from its copy, so something must be written after the copy was made. The *caller* writes
 it and the committer reads it. The other direction fails for a copy that a replication keeps up to date. The object is
 written once per process, during start-up, and costs the committer one get per connection, none per commit. One direction
-was not enough: see `bugs/peer-on-copied-store.md`.
+was not enough: see `bug-peer-on-copied-store.md`.
 
 ## What is still possible
 
 The first version of the test of a restore under a running committer failed: a hedged copy of the last swap was still in
 flight, and landed on the restored head, whose ETag it named. No protocol on conditional puts can prevent that, so the
 manual says to stop servers before a restore. A committer also writes one intent before its swap can tell it anything;
-no head ever names that intent. `bugs/swap-outlasts-restore.md` has what the committer can repair.
+no head ever names that intent. `bug-swap-outlasts-restore.md` has what the committer can repair.

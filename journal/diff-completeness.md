@@ -12,7 +12,7 @@ Only the last was built.
 
 | Option | Why not |
 |---|---|
-| Report a mapping of columns, and list no row | Cheapest, but a reader of the earlier format keeps the erased values, and a model reviewer sees none of them |
+| Report a mapping of columns, and list no row | Cheapest, but a reader of the earlier format keeps the erased values, and a reviewer sees none of them |
 | List every row after any schema change | Adding or renaming a column would cost the whole table |
 | Match everything by name | Swapping two tables, which was already complete without rows, would list both |
 | **Match columns by name, and tables by identity unless one takes a dropped table's name** | Chosen |

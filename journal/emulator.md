@@ -109,21 +109,3 @@ request 3446 of `smithy-lang/smithy-rs`. S3 itself was not available.
 The rules follow the bucket's name and not the profile, as at AWS. So `s3://zograph` keeps working under
 `s3-express`, and tests get the rules without latency. Listings are in the order of a hash: shuffling
 only within a page would let a client pass that takes the first page for the smallest keys.
-
-## The rules of the profiles
-
-- An operation takes effect at a uniformly random moment within its latency, even if the client has
-  disconnected. A refused request takes the full latency too.
-- A prefix is the key up to its last slash. A limit holds in every interval of one second: there is no burst.
-- A rejected conditional put counts against the limits, and so does each key of a batch delete.
-
-`s3-measured` follows published measurements of S3 Standard where `s3` is kinder:
-
-| Property | Value | Basis |
-|---|---|---|
-| PUT of 8 KiB, 128 KiB and 1 MB | 49/100, 64/154 and 150/361; linear in between, then 90 MB/s | Published percentiles; for 1 MB a mean of 161 |
-| GET of a range that this version has served before | 23/100 | Published median |
-| The first such GET | 56/243, or 112/487 once the object is an hour old | Published medians. The tails and the age are assumed |
-| When a write takes effect | In the last tenth of its latency | Assumed |
-| First request of a connection | 15 ms more | Assumed |
-| A conditional put that loses to an overlapping one | 409 or 412, equally often | AWS documents both. The share is assumed |

@@ -1,6 +1,6 @@
 # The order of heavy evaluations
 
-The order among [clients](bugs/heavy-writes-delay-other-client.md) and the [early refusal](bugs/heavy-writes-refused-late.md) were added later.
+The order among [clients](bug-heavy-writes-delay-other-client.md) and the [early refusal](bug-heavy-writes-refused-late.md) were added later.
 
 ## Problem
 

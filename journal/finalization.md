@@ -73,6 +73,4 @@ now has `--topology agents`, in which each of six runs did.
 
 - One listing of all submitted requests could replace one for each name, and the pins on `main` could be released in batches.
 - A branch that was merged twice into another fork, or into a deleted one, still takes the old steps.
-- `verify --all-branches` reached 1.6 GiB with 20,000 deleted names within their retention. It kept the state of every name that it had checked, and now drops those
-  that were not open before: 341 MiB became 115 MiB with 6,000 names, in single runs on a busy machine. 20,000 were not measured again. Such a state took about 42 KiB,
-  of which the eviction of idle branches may count as little as 16 KiB.
+- `verify --all-branches` reached 1.6 GiB with 20,000 deleted names within their retention. The cause has not been examined.

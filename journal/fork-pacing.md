@@ -22,7 +22,7 @@ All but the first have [quiet epochs](quiet-branches.md).
 | The same, but the first 64 forks in each 50 ms are not paced | 227 to 2,804 on eight seeds | Up to 5.6 |
 
 A fixed window or rate cannot suit both this machine and a cluster that needs 500 forks a second, which is 160 in flight. A window also needs a message at the end of each
-fork, and the first version stalled after a takeover, because the old committer no longer accepted those. The delay of a timer needs no state in other processes. The factor was 12, and [is now 7](failure-margins.md).
+fork, and the first version stalled after a takeover, because the old committer no longer accepted those. The delay of a timer needs no state in other processes. The factor is 12.
 
 ## Wrong guesses
 
@@ -34,8 +34,3 @@ Pacing alone was not enough: even 200 forks a second nearly doubled the p90 whil
 ## What remains
 
 The pacer sees only the cores of the receiving server and of the committer of `main`. A slow store is left to the limits on store requests.
-
-## An open regression
-
-On release 0.3.0, `test_simultaneous_forks_do_not_delay_commits` passed once and failed once, with a commit p99 of 0.65 s beside the forks against 0.21 s before them.
-The suspect, not confirmed, is `75e5bf04`, which shortened the pauses so that the simulator's burst ends within 5 s. The test keeps its limits, and is marked as a known issue.

@@ -119,23 +119,3 @@ On `s3`, with a development build on three shared cores, releasing `main`'s pins
 remove those branches still took 43 s together, which is 23 branches a second against a goal of 300. They make about 150 requests for each
 branch: 69 gets, 42 puts and 41 listings. Each of the steps that expire, release and sweep sends its own requests to a committer of
 the dead name, which probably explains the puts and the listings. [finalization.md](finalization.md) replaces them with one swap.
-
-## The steps of a collection
-
-1. It releases expired pins, and raises the branch's bounds by a swap. From then on the committer
-   refuses any new reference to a version or file below them. No bound passes a running job. The swap is refused
-   unless the branch still has the short job `expire`, which every change of its retention cancels.
-2. It releases the pin that a fork or merge holds on its source, once that write has expired or is
-   fenced, the version is no merge base of any two readable versions, and no retained
-   version of the holder has a table that this write took from it. If the holder has only its inherited lineage left, the pin is
-   *narrowed*: it keeps those files, and the version expires. It reads every branch before it releases a pin, also without `--all-branches`.
-3. It reads all roots from one head, and deletes what is below the bounds and unreachable: fragments,
-   checkpoints, intents, submitted requests and the files of crashed writers.
-4. It *archives* each deleted branch that has no readable version and no garbage left.
-
-Most deleted branches need only one swap for all four steps, which *finalizes* them: those with no tag or pin, whose commits were merged
-only into `main`, once into another branch, or never. A name with up to about 1,500 commits ends as its head, its marker and one object
-with its log and write IDs. A branch that was merged into `main` can stay readable until that merge has expired too.
-
-`--all-branches` skips archived names, and a deleted branch until its deletion is older than its retention. So the pins of that branch, and those that it
-holds on others, stay at least that long. `branch_count` counts the branches that it has not skipped. To release a pin, it also reads the unarchived deleted branches that have an expired version.

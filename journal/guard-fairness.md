@@ -1,6 +1,6 @@
 # Turns for guarded writes of one row
 
-This page records the first design. [Rounds](bugs/guarded-row-starvation.md) have replaced its count of retries and its displaced losers.
+This page records the first design. [Rounds](bug-guarded-row-starvation.md) have replaced its count of retries and its displaced losers.
 
 ## Problem
 
@@ -69,14 +69,3 @@ of the row does: turns start after two wins that follow a loss. A claim and its 
 
 The cost is latency: a conflict is answered after up to 96 turns, and a contended success one client round
 trip later. The rate of wins is still one per commit latency, and the committer evaluates two tries per win instead of 64.
-
-## The exact rules
-
-Clients that keep competing for one row with `equals` or `unchanged_since` take turns: each loser gets its `conflict` when it is next,
-and each winner gets its receipt when the waiting losers have won too. Either reply can take a commit latency per competitor, and at most 15 s.
-If the loser whose turn it is does not win within five store round trips, as when the row is a lock, the last winner is answered then,
-and all winners are if that loser has had another `conflict` or the next ones do not win either.
-The same holds for a query that finds one row by its key, compares a column with `=`, and sets that column, such as
-`MATCH (n:T {id: $id}) WHERE n.value = $old SET n.value = $new`. Its turns, and those of a server that reaches the committer through the store,
-start once the row has been won twice after a loss, so the losers of a job claim do not wait. The order holds for as many competitors
-as can win in 15 s, and for at most 96. Further ones win by chance.

@@ -91,19 +91,3 @@ One run each, four servers, on a machine with a load average of 50 on 32 cores, 
 | A write query of 3 s | 1.1 s | 218 ms |
 | 4 clients with 100,000 upserts, 1 thread | 2.1 to 11 s, with takeovers | 283 ms |
 | The same, 2 threads | | 1.2 s: the HTTP layer, not yet changed then, refused 79 small writes for the memory of the large bodies |
-
-## The mechanisms in 0.3.0
-
-| A write that | Is handled so | In `committer/` |
-|---|---|---|
-| Does more than about 1 ms of work | It moves to the evaluation threads. Work is counted in entries, tombstones and bytes, not guessed from the request | `scheduler.rs` |
-| Is light, but waits for the store | At most 96 such evaluations run for each thread, so that decoding their blocks does not delay the others | `scheduler.rs` |
-| Is heavy while those threads are busy | The threads serve the clients (tokens) round robin, and each client's writes oldest first. It is refused at once if it would wait over a second for its first 50 ms, or about 6 s for the rest, and later only if it cannot end in time | `scheduler.rs` |
-| Is heavy and was invalidated | It **reserves** what it read. Only later writes to those keys wait, so it neither starves nor stops the branch | `reservations.rs` |
-| Asks for a lease | Its reservation outlives the request, until its job commits or ends, and at most 10 s | `leases.rs` |
-| Produces over 4 MiB | Its rows are stored as runs first, and its record refers to them | `spill.rs` |
-| Loses a guard, or a compare-and-set query, on a contended row | It gets its reply in its turn, also through the store, and a winner gets its own once no loser is left. So each client wins once in a round. Only the time of the reply changes | `turns.rs` |
-
-Memory is reserved from one budget (`memory_budget.rs` of `zograph-table`). Each class of work has a share that
-no other can take, and draws the rest from a common pool. A holder that cannot grow fails with `throttled` and never waits, so holders cannot deadlock.
-Once a large request has been refused three times, its class admits no other until it has had its turn (`starvation.rs`).

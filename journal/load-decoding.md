@@ -57,26 +57,6 @@ Ordinary files cost about the same. CPU seconds for a load of 4 M rows, in three
 
 - A footer is limited for each file, and not charged to the pool: a reader that holds memory while it waits for the threads
   could deadlock with them. A footer of 24 MiB of empty properties took 442 MiB. The same held for zstd windows;
-  [footers-and-windows-outside-budget.md](bugs/footers-and-windows-outside-budget.md) has the fix.
+  [bug-footers-and-windows-outside-budget.md](bug-footers-and-windows-outside-budget.md) has the fix.
 - The later phases take more than their share for very wide rows: 2,048 rows of 1 MB from JSON Lines took 483 MiB with a
   limit of 256, in the earlier build, and 578 MiB with the default.
-
-## The limits
-
-A Parquet page is decompressed whole, and a row group needs one page and the dictionary of each column at once. These,
-and the values of long records, come from the memory for decoding. A thread waits while others hold what it needs.
-Input past a limit is refused before the memory is allocated, with the column and the size in the message.
-
-| Subject | Limit |
-|---|---|
-| One row group's current pages, dictionaries and decoded rows | The memory for decoding, less the file's decoded footer. While a page is read, it counts compressed, uncompressed and with its predecessor |
-| A Parquet footer, and each decoded schema in it | 1/32 of that: 24 MiB by default. A schema may have 64 levels |
-| A record, in any format | 8 MiB, and 16,384 fields in CSV. Text may have 17 MiB if the table has a list of dates, 34 MiB with a list of timestamps, and up to twice as much with large defaults |
-| The window of a zstd stream | 128 MiB |
-
-pyarrow ends a page after a multiple of 1,024 values, so with its defaults a column may average about 250 KB a value;
-for larger values, pass `write_batch_size=16`. DuckDB writes pages of up to 100 MiB, which can take three times as much. If a file
-is refused, write smaller pages or row groups, or raise `--memory-mib`. In Rust, the limit is `LoadResources::decode_memory_bytes`.
-
-A load opens one input for every two threads. A footer above 256 KiB, or a zstd window above 8 MiB (`--long` or `--ultra`), also comes
-from the memory for decoding, and only one such input is open at a time.

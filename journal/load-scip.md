@@ -45,47 +45,6 @@ profile; single runs, on a machine with other work.
 
 A large import withdraws its rows of a file that changes meanwhile by writing the current rows above its runs. Beside
 60 imports/s of all 193 files it took 5.4 s and kept 167. Beside 200 large files/s, at a load average of 68, it took
-71 s and the indexers were throttled for most of that time; [one cause](bugs/stale-plan-stops-writers.md) is fixed. Each round of catching up reads
+71 s and the indexers were throttled for most of that time; [one cause](bug-stale-plan-stops-writers.md) is fixed. Each round of catching up reads
 every changed row and patches each changed file again. Removing kept files from the runs would avoid the second, and is
 not built.
-
-## The exact mapping
-
-Not imported: local symbols, diagnostics, source text, relationships other than `is_implementation`, and the documentation of external symbols. Identical
-occurrences count once. A symbol that a file describes several times, as for overloads, gets all their distinct texts. An ID over 4,096 bytes ends in a hash, and documentation is cut at 256 KiB.
-
-### Calls and Uses
-
-`Calls` leads to the methods and macros that a symbol refers to. `Uses` leads to the types and terms, such as classes,
-fields, constants and variables. SCIP does not tell a call from another reference, so the target alone selects the table:
-`raise ValidationError()`, and a call of a TypeScript function that is declared with `const`, are in `Uses`.
-Match `[:Calls|Uses]` to follow every dependency, as the example queries do.
-
-An edge starts at the first of these symbols that exists:
-
-1. The innermost definition whose enclosing range contains the reference. Some indexers write no enclosing ranges.
-2. The file's module: the `namespace` or `meta` symbol that is defined at line 0, column 0. `scip-python` names it `__init__`.
-3. A `namespace` symbol that the import creates for the file, with an ID such as ``zograph . ./shop `src/main.c`/``.
-
-A reference with the role `Import` or `ForwardDefinition` gives no such edge. `scip-python` and `scip-typescript` do not set
-`Import`, so a module has an edge to every function, type and term that it imports by name.
-
-### Paths
-
-The import percent-decodes the project root, and resolves its `.` and `..` components. A root without a directory name, such as
-`/` or `.`, needs `--repository`. Concatenated indexes with different roots are refused.
-
-| A document's `relative_path` | Path in the repository |
-|---|---|
-| `src/a.ts`, `./src//a.ts` or `lib/../src/a.ts` | `src/a.ts` |
-| An absolute path or `file:` URI | The part below the project root. It is refused if it is outside the root |
-| `src\a.ts` | `src/a.ts`, unless the root is an absolute POSIX path, below which `\` is part of a file name |
-| `../shared/a.ts`, which `scip-typescript` writes for a file outside the root | Unchanged. The file belongs to this repository, even if another one has it too |
-
-Documents with the same resulting path form one file.
-
-### Tables of format 1
-
-Their files own their edges too, but `Calls`, `Contains` and `Implements` lack the index on `file`, so deleting a file
-scans them. The first import on a branch builds those indexes, in commits before its own. It also deletes the edges
-whose files were deleted earlier.

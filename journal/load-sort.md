@@ -70,7 +70,7 @@ With scalar minima it takes 78 ns. Buffers of 2 MiB sort integers in 105 ns, but
 A sort word used to need two passes over a group: one for the common prefix and one for the next bytes. Where a key differs from
 one pivot gives both. An input of known size is also cut into at least 4 chunks a thread; that was not measured by itself.
 
-Whole loads, three alternating runs at a load average of 80 to 105. [Another entry](interface-measurements.md#loads) has Kuzu's times.
+Whole loads, three alternating runs at a load average of 80 to 105. [load.md](../docs/load.md#measurements) has Kuzu's times.
 
 | Keys, cores | Before, s | After, s | CPU s before | CPU s after | Kuzu's CPU s |
 |---|---|---|---|---|---|

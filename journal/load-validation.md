@@ -55,22 +55,3 @@ The job hashed the content and a replay hashed the part IDs, so with parts under
 `write_id_reused`. Refusing small parts would have broken the manual, and a streaming hash would have changed stored
 digests. Now the result of such a load also stores the digest of its part IDs, which answers an identical resend after
 the parts are deleted. Parts that are cut a third way are downloaded and hashed; the listing's sizes show when that is needed.
-
-## The exact rules
-
-A load takes effect at its own version, as if it ran in that instant. If a commit arrives while it runs:
-
-| The commit | The load |
-|---|---|
-| Writes a loaded key | Overwrites the columns that it has, and keeps the commit's values in the others; with `insert`, fails with `conflict` |
-| Deletes a loaded key | Creates the row, with defaults in the omitted columns; fails with `conflict` if one is required |
-| Deletes an endpoint or the owner of a loaded row | Fails with `constraint_violation`, or creates the node if allowed |
-| Writes a node that the load would create | Keeps that node |
-| Adds an edge or an owned row to a node that `replace` removes | Fails with `constraint_violation` |
-| Writes a row that `replace` deletes with its owner | Fails with `conflict` |
-| Renames a table or column, drops a column, or adds an optional one | Continues |
-| Drops the table, adds a required column, adds or drops an index, or changes an owner declaration | Fails with `conflict` |
-| Gives the name of the table, or of one of its columns, to another; or brings back a dropped column | Fails with `conflict` |
-
-A restore, a revert, a merge or another load counts as a commit that writes or deletes each row that it installs or removes, and that drops each column that it removes.
-A large SCIP import has its own rules for files that change meanwhile.

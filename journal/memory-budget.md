@@ -74,31 +74,3 @@ response of 63 MiB and a Parquet page of 307 MB in turn, and peaked at 1,225 MiB
 The estimates of jobs and of parsed bodies are fixed sizes and factors. The states of followed branches and of the most recently
 used one are not reserved, and neither is a log of format 1 that exceeds the budget; only the measurement sees them. Under sustained
 overload the largest requests rarely find room, since nothing queues for the common pool.
-
-## The classes in 0.3.0
-
-Each class has a share of the budget that no other can take. Beyond it, all draw on the remaining 65%.
-
-| Class | Holds | Share | At most | If it does not fit |
-|---|---|--:|--:|---|
-| `small_request` | Request bodies of up to 256 KiB | 4% | 69% | `throttled` |
-| `small_write` | Writes of up to 256 KiB until they are published, and the rows that they read | 5% | 70% | `throttled` |
-| `small_read` | Responses of up to 256 KiB, queries of up to 1 MiB | 3% | 30% | `throttled` |
-| `publication` | Rows in memory, of all branches that the process commits | 10% | 45% | Checkpoints start at 10%. Large writes are `throttled` from 20% |
-| `request` | Larger [bodies and responses](http-api.md#limits-of-a-server) | 2% | 67% | `throttled` |
-| `write` | Larger writes, at three to five times their size | 3% | 68% | `throttled` |
-| `query`, `rows` | Larger queries; large rows that reads hold | | 30% each | `throttled` |
-| `job` | A load's 128 MiB and its decoding, a merge job's 160, an index build's or an update's 64, 32 for any other | | 65% | `throttled`; decoding waits |
-| `scan` | The rows that a diff, a page of the feed (up to 80 MiB), a merge before its job (128) or a table stream (6) reads at once; an earlier version that is being pinned, merged or restored | | 50% | `throttled` |
-| `read_ahead` | Blocks that scans request ahead | | 10% | The scan reads 256 KiB at a time |
-| `idle_committer` | The states of quiet branches between their commits | | 15% | The server gives the role up after 3 s |
-| `peer_transfer` | Chunks of the shared cache that are being loaded or sent | | 10% | The caller reads the store |
-| `encoding` | Batches of streams while they are encoded | | 20% | They wait. One always runs |
-| `committer` | Recent batches and replies, of all branches that the process commits | | 5% | Each branch keeps fewer |
-| `log` | Logs that are being read | 1% | 66% | They are read one at a time. Earlier versions are `throttled` |
-| `cache`, `columns` | Earlier versions, unused and followed branches; decoded columns | 4%; none | 30%; 55% | They are evicted, also for other classes, unless the branch is followed |
-| `block_fetch`, `intent_fetch`, `merge` | Fetches of large blocks and of the log; buffers of compaction | 2%; 1%; none | 4%; 10%; 25% | They wait. One of each always runs |
-
-On Linux a server also measures itself. When under a third of the memory is free, it returns freed blocks to the system. When only a seventh of the memory beside the cache is free, or near `ulimit -d`, each class keeps only
-its share. `zograph_memory_reserved_bytes{class}` shows the use, and a `throttled` message names the class. Below 2,048 the allocator
-returns large blocks to the system at once, which makes requests with large rows slower.

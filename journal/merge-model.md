@@ -37,7 +37,7 @@ Where resolutions contradict each other, the model requires a refusal, but not w
 
 - **Symptom:** One side changed an edge of a file. The other moved the file's symbols to another file, and deleted it. The edge was the only listed conflict, and
   its resolution also moved the symbols back, without any of that side's changes to them.
-- **Cause:** [The rule against this](bugs/edge-resolution-replaces-unnamed-unit.md) exempted a node that is an owner. The side that deleted an owner has no rows in its unit, so
+- **Cause:** [The rule against this](bug-edge-resolution-replaces-unnamed-unit.md) exempted a node that is an owner. The side that deleted an owner has no rows in its unit, so
   no row can disappear, but rows that have left the unit are still replaced.
 - **Fix:** No exemption. With `on_conflict=fail`, the edge is listed as dangling until a resolution names the owner.
 - **Cost:** One more resolution in that case.

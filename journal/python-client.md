@@ -64,7 +64,7 @@ What remains is the creation of Python objects for large results. `read_arrow` o
 
 ## Values whose JSON form is a string
 
-The check in this section was later replaced by [a typed form](bugs/python-checks-types-before-commit.md).
+The check in this section was later replaced by [a typed form](bug-python-checks-types-before-commit.md).
 
 `bytes`, NaN and the infinities travel as strings, so a `string` column stored them as Base64 or `"NaN"` without an error.
 `commit` and `load` now fetch the schema and check the column's type, but only if the input holds such a value. A cached

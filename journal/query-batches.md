@@ -62,7 +62,7 @@ an inserted node renumbers all later ones.
 
 ## Results
 
-The comparison with Kuzu had geometric means of 0.36 and 0.10 of Kuzu's time, and no refusal. The figures below are
+`docs/analytics.md` has the comparison: geometric means of 0.36 and 0.10 of Kuzu's time, and no refusal. The figures below are
 milliseconds on 4 cores of a machine with a load average of 35 to 100. They are single runs of builds that ran one after the other, and each
 query mainly exercises one change.
 

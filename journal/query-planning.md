@@ -38,30 +38,3 @@ The standard says that an unknown label matches nothing. With typed tables that 
 answer, or with `NOT` into a wrong one, so it is an error. The conformance runner once selected the standard behavior, and exact
 types, through two engine options that no server set. Outside the temporal category it passed 2,302 of 2,381 scenarios
 with them, and passes 2,268 of 2,371 without; the options are deleted.
-
-## The operators
-
-| Operator | Reads |
-|---|---|
-| `KeyLookup`, `KeyRangeScan`, `IndexScan`, `TableScan` | Rows by key, by key range, through an index, or all. The planner starts with the first that it can |
-| `HashJoin` | The rows of a table or range whose values equal those of the input row, where no key or index serves the equality |
-| `Expand`, `ExpandInto` | The edges of one node, or between two. A condition on the far node's key narrows the range. A node's row is read only for a column outside its key |
-| `CountEdges` | The edges of each node once, instead of the last `Expand` before aggregates that are all `count` without `DISTINCT`, if nothing else uses that hop |
-| `Endpoints` | Nothing: it takes the nodes of a relationship from its key. It is `unused` if the query does not need them |
-| `Choose` | Counts both ways into a pattern, up to 4,096 rows, and takes the smaller, which avoids hubs |
-| `TraversePaths` | Every path of a variable length, shortest first |
-| `TraverseNodes` | Each reachable node once, from both ends if both are bound. Used if the path is not returned, no later hop of the pattern can match the same relationships, and `DISTINCT` or `EXISTS` follows. A lower bound above 1 takes one search for each path that is one short of it, and needs an upper bound at least 3 higher |
-| `CallSubquery` | Nothing itself: it runs the operators beneath it for each input row |
-| `ShortestPath` | Breadth first, from both ends if both are bound |
-
-`LIMIT` stops the reads before it, unless a `Sort` or `Aggregate` is between. An ascending `ORDER BY` in key order
-needs no `Sort`. When data is not cached, each operator has up to 1,024 reads in flight, so the time grows with the
-hops and not with the rows. A scan in a read query decodes only the columns that it uses, unless the row exceeds 2 KiB.
-
-A `HashJoin` applies to `=` between an expression of one new variable and earlier variables, also in `OPTIONAL MATCH`
-and subqueries. Its first input row scans; the others share a hash table of 70 to 100 bytes a row, plus keys over 16
-bytes. Every input row scans instead, with the same result, in these cases:
-
-- The table would bring the query above half of its memory limit. Match the larger side first, or create an index.
-- The scanned values are lists or maps, have several types, or are strings that are compared with another type.
-- The pattern is in `MERGE` or in a subquery of another clause that writes.

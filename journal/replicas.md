@@ -58,7 +58,7 @@ lowered the p90 of commits from 866 to 254 ms; the second build also had cheaper
 ## Feed subscribers
 
 Eight real servers of the development profile shared four busy cores, with 100 commits/s, 1,000 reads/s, 50 queries/s and 100 subscribers. Each figure is one run.
-The code was that of the second row; [the cause](feed-sharing.md#the-cache-before-the-log) was found later. The later rows are experiments, each with the ones before. The followers had 98 ms, in an optimized build.
+**The code is that of the second row.** The later rows are experiments, each with the ones before. The followers had 98 ms, in an optimized build.
 
 | Version | p99 of reads |
 |---|--:|
@@ -69,11 +69,12 @@ The code was that of the second row; [the cause](feed-sharing.md#the-cache-befor
 | The same, without any pacing | 185 ms |
 
 The wrong guess was that the scaled queues refused those reads. The subscribers all compute at each commit, and senders took the delay of their other answers for a congested network.
-Ignoring the answers whose reads had waited 1 ms for the replica's threads did not help, and was not kept: the p99 was 45 and 51 s in two runs beside a build, with no control.
+The proposed fix, which has no measurement: count an answer as delayed in `pacer.rs` only if its read has waited under 1 ms for the replica's threads (`Phase::Queue`).
 
 ## Not done
 
-- `restart-under-reads` [misses its limit on lookups](bugs/mass-restart-under-reads.md#with-replicas-the-probes-of-dead-members) with two of eight seeds.
+- `restart-under-reads` still fails, and its commits fare worse than under the limit on reads: most are refused, where the slowest took 5.2 s (seed 0). Its 100 servers share three cores.
+  About 20 of them act as replicas instead of two, probably because their member lists differ while they join and the old members are still listed. Its control refuses most reads.
 - A replica whose endpoint moves to a copy of the store may give stale reads of a quiet branch until each sender has read the head itself, every 10 s. That is not tested.
 - Reads of a quiet branch do not prefer its committer, so both load it if they differ.
 - The load of a replica omits what its cache misses cost in other tasks.

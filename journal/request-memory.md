@@ -47,4 +47,4 @@ A large body was parsed on a blocking thread, but converted, encoded and dropped
 
 A loopback listener requires tokens once the database has had one, so a server without tokens must now read
 `access/tokens` too: one get every 2 s while it has requests. Revoking the last token does not reopen it.
-If that read fails, such a server [refuses requests without a token](bugs/stale-token-read-opens-server.md).
+If that read fails, such a server [refuses requests without a token](bug-stale-token-read-opens-server.md).

@@ -16,4 +16,4 @@ bounds rise, and one get for each head when the retention of `main` is set.
 
 The collector's other inputs cannot go stale harmfully: its clock reading only gets older, a pin is released only if
 unchanged, and what one head does not reach below its bounds stays unreachable. A part of an upload that is sent again
-gets a new name; see `bugs/collected-upload-part.md`.
+gets a new name; see `bug-collected-upload-part.md`.

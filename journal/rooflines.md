@@ -28,7 +28,7 @@ be below its row here, where the code hedges earlier than p90; a p50 hardly can.
 2 P is 21 ms at p50 on `s3-express`, and 321 ms on `one-write-per-second`. The emulator's timers add 1
 to 2 ms to each request.
 
-## [Commits](earlier-measurements.md#commits)
+## [Commits](../docs/performance.md#commits)
 
 **100 small commits a second through 400 processes.**
 
@@ -90,7 +90,7 @@ and then cost one G. A tree has a logarithmic number of runs, read concurrently,
 read wider and not longer: from one run to six, at most 40 ms. The bound on the ratio is 1 for commits,
 and that 40 ms over the whole time for a cold start ([cold-start.md](cold-start.md)).
 
-## [A failed committer](earlier-measurements.md#a-failed-committer)
+## [A failed committer](../docs/performance.md#a-failed-committer)
 
 | Step | Killed | Paused or cut off |
 |---|--:|--:|
@@ -106,7 +106,7 @@ waits for its own resend delay of 2 s instead, and then for a commit. Most of th
 trade against deposing a slow committer. The stagger lets 0.8 swaps fail per takeover on average, at
 any number of waiters ([takeover.md](takeover.md)).
 
-## [Reads](earlier-measurements.md#reads)
+## [Reads](../docs/performance.md#reads)
 
 **The latest version, warm.** One get of the head must start after the request arrives: G, plus the
 wait for the next shared read, at most 4 ms. Compare with 22 ms at p50. The p99 is below G's, because
@@ -126,7 +126,7 @@ the check and 3 G, 203 ms and 365 ms, plus the start of the process. Under 0.5 M
 size. A later cold key takes 2 to 4 G with its head read: 44 to 94 ms at p50, and 117 to 188 ms at p99.
 A read that is forwarded to the committer skips the gets that the committer has cached.
 
-## [Branches, loads and compaction](earlier-measurements.md#branches-loads-and-compaction)
+## [Branches, loads and compaction](../docs/performance.md#branches-loads-and-compaction)
 
 **A fork.** The pin is a commit on the source (2 P). Meanwhile the new branch's head is read and
 created, and the source's memtables are written (G + 2 P). Then the fork commits (2 P). Compare with

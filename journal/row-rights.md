@@ -57,17 +57,6 @@ The second way failed its test: an update of nodes without owners has no constra
 | Pins | Releases another client's pin, or keeps data for 100 years | Refused |
 | Write status | Fences an ID that another client is about to use | Allowed. An unused ID has no owner, and a commit could take it just as well. Write IDs for each token would end that, but a resend under a rotated token would then commit twice |
 
-Three narrower rules for write IDs were rejected, so this is a known issue:
-
-| Rule | Why it fails |
-|---|---|
-| A restricted token may not fence | It could not settle its own unknown outcomes, and could still take the ID by a commit |
-| Its fence stops only writes with its own name | After a rotation, the new token would get `not_committed` while a write of the old one can still land |
-| Its IDs need a prefix that the token declares | Sound, since a rotated token can keep the prefix. But every client that generates an ID would first have to learn it |
-
-The second rule was later built all the same, without a look at this table: a fence of an ID derived from the token's name, which only restricted writes looked up. Its own tests
-passed. A test with a delayed write and a rotated token then applied an increment twice, so it was not merged.
-
 ## Audit logs
 
 A tag change takes no version, so it cannot be an entry of the commit log. Its audit row is written by the same record.

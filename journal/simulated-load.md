@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator had up to five servers whose CPU time was free, so it could not show a collapse. The known collapses had tests on real processes, whose
-result depended on the machine's other work: [one mitigation](bugs/retry-storm-after-failover.md) passed 3 of 12 runs. A redesign needs runs that repeat.
+result depended on the machine's other work: [one mitigation](bug-retry-storm-after-failover.md) passed 3 of 12 runs. A redesign needs runs that repeat.
 
 ## How work is charged
 

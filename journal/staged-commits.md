@@ -121,7 +121,7 @@ marker is deleted, and that a takeover undoes only what it has made void.
 
 ## Removal
 
-Staging was off by default because it can lose an acknowledged commit without an error (`bugs/lost-staged-intent.md`), so no deployment should
+Staging was off by default because it can lose an acknowledged commit without an error (`bug-lost-staged-intent.md`), so no deployment should
 turn it on. It still cost every other part of the protocol: readers, the collector, `verify`, backups and the listing each had to tell a stored
 head from an *acknowledged* one that no object held, and a reader could need to take over. Commit 7664467 is the last that has the code, its
 model (`model_check/staging.rs`) and its scenarios.

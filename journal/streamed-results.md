@@ -31,24 +31,3 @@ metadata on a batch, so the encoder rebuilds that header.
 
 `docs/streams.md` has the figures. `read_arrow` of 1 M rows took 1.5 to 1.7 s through JSON pages, and takes 0.4 to 0.5 s. A stream of 2 GB raised
 the server's resident memory by 33 MiB, in one run. Both formats take the same time, which suggests that the query's one task limits them, not the encoding.
-
-## Arrow types and continuations
-
-| Values of a column | Arrow type |
-|---|---|
-| One scalar type | `string`, `int64`, `double`, `bool`, `binary`, `date32` or `timestamp[us, UTC]`. With `"typed_results": false`, the last three are their JSON strings |
-| Integers and floats | `double`, if that holds every integer exactly |
-| Durations; times with digits below a microsecond | `string` |
-| Lists; maps, nodes, relationships and paths | `list`; `struct`, with the fields of all their JSON objects |
-| Only null | `null`, unless the column is a property |
-| Any other mixture, also inside a list or a struct | JSON text, with the extension type `arrow.json` |
-
-The plan gives the type of a property, a node, a relationship, a count and a condition. If another column is in a result of
-more than one batch, the server runs the query twice: first for the types, within the request timeout.
-
-| Query | Its continuation |
-|---|---|
-| Starts with a scan or `UNWIND`. Has no `rand()`, and outside subqueries no aggregation, `DISTINCT`, sort, `UNION` without `ALL`, or `SKIP` or `LIMIT` before its end | Starts at the scanned row or the element of the last delivered row, with the same current time |
-| Any other | Computes the delivered rows again, with an empty batch every 15 s meanwhile. If they differ, as they can with `rand()` or the current time, the answer is `conflict` |
-
-An Arrow continuation repeats the run for the types of its columns, if it needs one.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Clients that resent every 0.3 s kept a branch collapsed. [A limit on the copies](bugs/retry-storm-after-failover.md) had passed 3 of 12 runs. The
+Clients that resent every 0.3 s kept a branch collapsed. [A limit on the copies](bug-retry-storm-after-failover.md) had passed 3 of 12 runs. The
 [simulator](simulated-load.md) showed why. Its figures here are from seed 0 unless a range is given, and one run can differ from the next by a tenth.
 
 | Scenario | Before |
@@ -113,25 +113,3 @@ A heavy evaluation gets 2 s more. Otherwise a client whose timeout is shorter th
 The shared cache [had its own](shared-cache.md), because its hits would keep a common one full during an outage of the store. They now earn nothing while the store's hedges and retries cost more than its successes earn.
 The budget still grows by 10 tokens a second up to its reserve, or nothing would probe a store that has recovered. A client without tokens waits for its turn instead of failing, so a short outage still fails no call.
 The emulator's proxy never resends, and needs no budget.
-
-## Flow control in 0.3.0
-
-The committer's capacity is its queue, plus the records that only wait for the store. It divides that among
-its senders as **credits**, separately for writes of up to 32 KiB and for larger ones, and returns the credit with each reply
-(`committer/credits.rs`). A sender keeps no more in flight than its credit. Beyond it, the sender asks for more, and refuses
-with `throttled` only if the committer has none (`routing/window.rs`). So an overload is refused where it arrives, before the
-write is parsed, and a successor receives only what it grants. A write whose first attempt has an unknown outcome waits instead.
-
-A queue absorbs a burst. One that never drains only adds latency, and clients answer latency with copies of their writes. So the queue of small writes shrinks:
-
-| Evidence | The queue holds |
-|---|---|
-| None | A burst of 4,096, or what is sequenced in 400 ms if that is more |
-| It has been long for 3 s, or a write has waited that long in it | What is sequenced in 400 ms |
-| An eighth of the writes are copies of pending ones | What is sequenced in 60 ms. A write is then answered or refused before its client resends it |
-
-It grows again while it is nearly empty. A sender that is refusing writes continues to do so during a failover, and tells the successor. Checkpoints and merges
-wait for the first 10 s of an overload, unless the log grows too long.
-
-All hedges, retries and fallbacks of a process draw on one budget, which successful requests refill. While the store fails, answers of peers do not count.
-A transfer of more than 4 MiB is hedged only after 8 s without progress. If two puts of the same large batch are both late, the link is the bottleneck, and the committer keeps one.

@@ -47,7 +47,6 @@ async def test_large_answers_do_not_delay_commits(cluster):
     )
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 async def test_simultaneous_forks_do_not_delay_commits(cluster):
     await cluster.start_emulator("s3")
     servers = await cluster.start_servers(100, core_count=3)

@@ -159,9 +159,6 @@ impl Cluster {
                 _ => Err(TransportError::Failed),
             },
         };
-        if matches!(result, Err(TransportError::Refused)) {
-            peer.record_refusal();
-        }
         result.inspect(|_| peer.record_response()).inspect_err(|_| peer.record_failure())
     }
 

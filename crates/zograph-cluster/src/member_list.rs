@@ -30,8 +30,6 @@ pub struct Member {
     pub protocol: u16,
     /// The capacity of its caches, to which its share of the keys is proportional.
     pub cache_bytes: u64,
-    /// Where Bolt clients reach it.
-    pub bolt_address: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

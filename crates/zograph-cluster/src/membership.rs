@@ -192,10 +192,7 @@ impl Cluster {
         let view = self.get_view();
         let mut changes = BTreeSet::new();
         for peer in view.peers.values().filter(|peer| !peer.is_responsive()) {
-            // After a restart of all servers, each new one has found many of the old members failed.
-            if peer.is_probe_due(view.list.get_refresh_interval()) {
-                self.start_probe(peer);
-            }
+            self.start_probe(peer);
             if peer.get_failure_duration() >= Some(CALL_TIMEOUT) {
                 changes.insert(Change::ReportFailure(peer.member().clone()));
             }

@@ -18,12 +18,7 @@ pub struct Peer {
 struct Health {
     /// The first failure since the last response.
     failed_at: Option<Instant>,
-    /// The start of the last probe.
-    probed_at: Option<Instant>,
     is_probed: bool,
-    has_responded: bool,
-    /// It has refused a connection and never responded, so it had probably exited before this process started.
-    is_absent: bool,
 }
 
 impl Peer {
@@ -52,13 +47,7 @@ impl Peer {
     }
 
     pub(crate) fn record_response(&self) {
-        let mut health = self.health.lock();
-        (health.failed_at, health.has_responded, health.is_absent) = (None, true, false);
-    }
-
-    pub(crate) fn record_refusal(&self) {
-        let mut health = self.health.lock();
-        health.is_absent = !health.has_responded;
+        self.health.lock().failed_at = None;
     }
 
     /// Whether a probe is waiting for its response.
@@ -73,21 +62,7 @@ impl Peer {
 
     /// Returns false if another probe is in flight.
     pub(crate) fn try_begin_probe(&self) -> bool {
-        let mut health = self.health.lock();
-        if !health.is_probed {
-            health.probed_at = Some(Instant::now());
-        }
-        !std::mem::replace(&mut health.is_probed, true)
-    }
-
-    /// Whether the duration of its failure has doubled since the last probe, or `max_interval` has passed.
-    /// An absent peer waits for the latter, since a new process at its address is another member.
-    pub(crate) fn is_probe_due(&self, max_interval: Duration) -> bool {
-        let Health { failed_at, probed_at, is_absent, .. } = *self.health.lock();
-        let Some(failed_at) = failed_at else { return false };
-        let last_call = probed_at.map_or(failed_at, |time| time.max(failed_at));
-        let interval = if is_absent { max_interval } else { last_call - failed_at };
-        last_call.elapsed() >= interval.min(max_interval)
+        !std::mem::replace(&mut self.health.lock().is_probed, true)
     }
 
     pub(crate) fn end_probe(&self) {

@@ -317,12 +317,6 @@ impl Branch {
         if snapshot.is_live() { Ok(snapshot) } else { Err(self.create_not_found_error()) }
     }
 
-    /// Returns the Bolt addresses of the responsive members, in the order in which they serve the branch.
-    pub fn list_bolt_addresses(&self) -> Vec<String> {
-        let replicas = self.0.scope.list_responsive_replicas(usize::MAX);
-        replicas.iter().filter_map(|peer| peer.member().bolt_address.clone()).collect()
-    }
-
     pub fn create_not_found_error(&self) -> Error {
         self.0.scope.create_not_found_error()
     }
@@ -427,25 +421,23 @@ impl Branch {
         self.0.log.read_batches(index, after_position, last_position).await
     }
 
-    /// Returns the latest version. It fails if a commit after `after_version` has expired.
-    pub async fn read_last_version(&self, after_version: u64) -> Result<u64> {
-        let latest = self.retry_read(|| self.0.view.read_latest_state()).await?;
-        self.0.reader.check_commits_after(&latest, after_version)
-    }
-
     /// Returns up to `limit` consecutive commits after `after_version`, oldest first. It stops at
     /// the next checkpoint, so only an empty result means that there are no more.
     pub async fn read_commits(&self, after_version: u64, limit: usize) -> Result<Vec<Commit>> {
-        if self.read_last_version(after_version).await? <= after_version {
-            return Ok(Vec::new());
-        }
-        self.read_known_commits(after_version, limit, false).await
+        self.fetch_commits(after_version, limit, false).await
     }
 
-    /// Like [`read_commits`](Self::read_commits), for a caller that has just read the last version.
-    /// With `spans_checkpoints`, it fetches several segments at once, and continues past a checkpoint
-    /// while the commits are small and have fewer than `limit` keys.
-    pub async fn read_known_commits(
+    /// Like [`read_commits`](Self::read_commits), but fetches several segments at once, and
+    /// continues past a checkpoint while the commits are small and have fewer than `limit` keys.
+    pub async fn read_commits_across_checkpoints(
+        &self,
+        after_version: u64,
+        limit: usize,
+    ) -> Result<Vec<Commit>> {
+        self.fetch_commits(after_version, limit, true).await
+    }
+
+    async fn fetch_commits(
         &self,
         after_version: u64,
         limit: usize,

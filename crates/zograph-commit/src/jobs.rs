@@ -25,8 +25,6 @@ use crate::{Branch, Error, ErrorCode, Result, Snapshot, Transaction};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
-/// Added to the timeout of a job that has a standby, which continues it within this time.
-const CONTINUATION_GRACE: Duration = Duration::from_secs(5);
 const MAX_LABEL_BYTES: usize = 32;
 /// A label, and the name of a branch.
 const MAX_KIND_BYTES: usize = 256;
@@ -50,40 +48,13 @@ pub struct Job {
     entry: OpenJob,
     namer: FileNamer,
     base: Snapshot,
-    pub(crate) timeout: Duration,
-    /// The number of earlier drivers.
-    pub(crate) continuation_count: u32,
-    heartbeat: Arc<Mutex<Heartbeat>>,
+    progress: Arc<Mutex<Option<JobProgress>>>,
     /// Why the job is no longer open, once a heartbeat has found out.
     ending: watch::Receiver<Option<Error>>,
     _heartbeats: Task<()>,
 }
 
-/// What the next heartbeat of a job reports.
-#[derive(Clone, Default)]
-struct Heartbeat {
-    progress: Option<JobProgress>,
-    has_standby: bool,
-}
-
 impl Job {
-    /// Whether this process has replaced an earlier driver of the job.
-    pub fn is_continuation(&self) -> bool {
-        self.entry.driver != 0
-    }
-
-    pub(crate) fn get_driver(&self) -> u64 {
-        self.entry.driver
-    }
-
-    pub(crate) fn has_claim(&self) -> bool {
-        self.entry.claim != crate::Claim::None
-    }
-
-    pub(crate) fn set_has_standby(&self, has_standby: bool) {
-        self.heartbeat.lock().has_standby = has_standby;
-    }
-
     /// The ID within the branch.
     pub fn id(&self) -> JobId {
         self.entry.id
@@ -131,14 +102,13 @@ impl Job {
                 return Err(Error::new(ErrorCode::Conflict, message));
             }
         }
-        let is_first_driver = first_job.id == self.id() && !self.is_continuation();
-        Ok(if is_first_driver { self.base.version() } else { first_job.base_version })
+        Ok(if first_job.id == self.id() { self.base.version() } else { first_job.base_version })
     }
 
     /// Sets the progress that the next heartbeat publishes. `phase` is cut to 32 bytes.
     pub fn set_progress(&self, phase: &str, completed: u64, total: Option<u64>) {
         let phase = phase[..phase.floor_char_boundary(MAX_LABEL_BYTES)].to_owned();
-        self.heartbeat.lock().progress = Some(JobProgress { phase, completed, total });
+        *self.progress.lock() = Some(JobProgress { phase, completed, total });
     }
 
     /// Resolves when a heartbeat finds that the job is no longer open, so that work can stop.
@@ -212,10 +182,8 @@ impl Job {
     /// Publishes a rewrite of claimed runs, and leaves the job open.
     #[boxed_future]
     pub async fn publish_rewrite(&self, rewrite: Rewrite) -> Result<()> {
-        let operation = MaintenanceOperation::Rewrite {
-            rewrite,
-            writer: RewriteWriter::Job { id: self.id(), driver: self.entry.driver },
-        };
+        let operation =
+            MaintenanceOperation::Rewrite { rewrite, writer: RewriteWriter::Job(self.id()) };
         self.branch.submit(Request::Maintenance(operation)).await.map(drop)
     }
 
@@ -223,24 +191,19 @@ impl Job {
     /// unless the job is open.
     pub async fn publish_phase(&self, phase: &str, timeout: Duration) -> Result<()> {
         let progress = JobProgress { phase: phase.to_owned(), ..JobProgress::default() };
-        self.heartbeat.lock().progress = Some(progress.clone());
-        self.branch.renew_job(self.id(), self.entry.driver, timeout, Some(progress)).await
+        *self.progress.lock() = Some(progress.clone());
+        self.branch.renew_job(self.id(), timeout, Some(progress)).await
     }
 
     /// Closes a job that makes no commit.
     pub async fn succeed(&self, result: Bytes) -> Result<()> {
         check_length("the result of the job", result.len(), MAX_RESULT_BYTES)?;
-        self.close_job(JobState::Succeeded { write_id: None, result }).await
+        self.branch.close_job(self.id(), JobState::Succeeded { write_id: None, result }).await
     }
 
     /// Closes the job as failed, unless it has ended. Afterwards it can no longer publish.
     pub async fn fail(&self, error: Error) -> Result<()> {
-        self.close_job(JobState::Failed(error)).await
-    }
-
-    async fn close_job(&self, state: JobState) -> Result<()> {
-        let operation = JobOperation::Close { id: self.id(), driver: self.entry.driver, state };
-        self.branch.submit(Request::Job(operation)).await.map(drop)
+        self.branch.close_job(self.id(), JobState::Failed(error)).await
     }
 }
 
@@ -264,7 +227,7 @@ impl Branch {
             self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;
         Ok(match decode_row("reply", &receipt.result)? {
             Some(version) => JobStart::AlreadyCommitted { version },
-            None => JobStart::Opened(self.create_handle(id, 0, timeout).await?),
+            None => JobStart::Opened(self.create_handle(id, timeout).await?),
         })
     }
 
@@ -369,38 +332,25 @@ impl Branch {
         .await
     }
 
-    /// Makes this process the driver of the job of `entry`, unless it has been renewed or has ended.
-    #[boxed_future]
-    pub(crate) async fn continue_job(
-        &self,
-        entry: &OpenJob,
-        driver: u64,
-        timeout: Duration,
-    ) -> Result<Job> {
-        let &OpenJob { id, deadline_ms, .. } = entry;
-        let timeout_ms = (timeout + CONTINUATION_GRACE).as_millis() as u64;
-        self.submit(Request::Job(JobOperation::Continue { id, driver, deadline_ms, timeout_ms }))
-            .await?;
-        self.create_handle(id, driver, timeout).await
+    async fn close_job(&self, id: JobId, state: JobState) -> Result<()> {
+        self.submit(Request::Job(JobOperation::Close { id, state })).await.map(drop)
     }
 
     async fn renew_job(
         &self,
         id: JobId,
-        driver: u64,
         timeout: Duration,
         progress: Option<JobProgress>,
     ) -> Result<()> {
         let operation =
-            JobOperation::Renew { id, driver, timeout_ms: timeout.as_millis() as u64, progress };
+            JobOperation::Renew { id, timeout_ms: timeout.as_millis() as u64, progress };
         self.submit(Request::Job(operation)).await.map(drop)
     }
 
-    async fn create_handle(&self, id: JobId, driver: u64, timeout: Duration) -> Result<Job> {
-        let heartbeat = Arc::default();
+    async fn create_handle(&self, id: JobId, timeout: Duration) -> Result<Job> {
+        let progress = Arc::default();
         let (sender, ending) = watch::channel(None);
-        let heartbeats =
-            self.clone().send_heartbeats(id, driver, timeout, Arc::clone(&heartbeat), sender);
+        let heartbeats = self.clone().send_heartbeats(id, timeout, Arc::clone(&progress), sender);
         let heartbeats = self.runtime().spawn(heartbeats);
         let (_, base) = self.read_state().await?;
         let Some(entry) = base.get_control().find_job(id) else {
@@ -413,11 +363,9 @@ impl Branch {
         Ok(Job {
             branch: self.clone(),
             namer: FileNamer { owner: self.name().owner(), sequence: entry.file_sequence },
-            entry: OpenJob { driver, ..entry.clone() },
+            entry: entry.clone(),
             base,
-            timeout,
-            continuation_count: 0,
-            heartbeat,
+            progress,
             ending,
             _heartbeats: heartbeats,
         })
@@ -426,9 +374,8 @@ impl Branch {
     async fn send_heartbeats(
         self,
         id: JobId,
-        driver: u64,
         timeout: Duration,
-        heartbeat: Arc<Mutex<Heartbeat>>,
+        progress: Arc<Mutex<Option<JobProgress>>>,
         ending: watch::Sender<Option<Error>>,
     ) {
         let interval = (timeout / HEARTBEATS_PER_TIMEOUT).min(MAX_HEARTBEAT_INTERVAL);
@@ -436,15 +383,10 @@ impl Branch {
         loop {
             sleep_until(next_start).await;
             next_start = Instant::now() + interval;
-            let Heartbeat { progress, has_standby } = heartbeat.lock().clone();
-            let timeout = if has_standby { timeout + CONTINUATION_GRACE } else { timeout };
-            let renewal = self.renew_job(id, driver, timeout, progress);
+            let renewal = self.renew_job(id, timeout, progress.lock().clone());
             // Long enough for a takeover, which the heartbeat itself may have to make.
             if let Ok(Err(error)) = timeout_at(next_start + interval * 2, renewal).await
-                && matches!(
-                    error.code,
-                    ErrorCode::Conflict | ErrorCode::NotFound | ErrorCode::WriteInProgress
-                )
+                && matches!(error.code, ErrorCode::Conflict | ErrorCode::NotFound)
             {
                 ending.send_replace(Some(error));
                 return;

@@ -26,7 +26,7 @@
 //! | `read_routing` | Sends reads to replicas, and answers them as one |
 //! | `reader` | Resolves versions |
 //! | `branch`, `peer_handler`, `node`, `read_services`, `members`, `name_catalog`, `listing` | The public handles |
-//! | `jobs`, `tasks`, `schedule`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `finalization`, `tokens` | Long operations, and what must stay readable |
+//! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `finalization`, `tokens` | Long operations, and what must stay readable |
 //! | `maintenance` | What the crate `zograph-maintenance` needs besides the public handles |
 //!
 //! This crate knows nothing of graphs: an [`Evaluator`] gives payloads their meaning.
@@ -69,15 +69,13 @@ mod result_expiry;
 mod retention;
 mod retired_names;
 mod routing;
-mod schedule;
 mod state;
 mod statistics;
-mod tasks;
 mod tokens;
 mod upgrade;
 
 pub use branch::Branch;
-pub use compaction::{Compaction, CompactionOptions, CompactionReport, MergeRange, RunTotals};
+pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
 pub use error::{Error, ErrorCode, Result, WriteError};
 pub use evaluator::{Evaluator, PrefetchMode};
 pub use fork_points::{ForkPoint, RunningFork};
@@ -105,7 +103,6 @@ pub use state::{
     WriteFilter, WriteVisibility,
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
-pub use tasks::{ContinuationHandler, JobTask, MAX_LOAD_COUNT, TaskRunner, TreeLayers};
 pub use tokens::{TOKEN_AUDIT_PREFIX, TOKENS_KEY};
 pub use upgrade::UpgradeReport;
 pub use zograph_cluster::{Lane, Transport, TransportError};

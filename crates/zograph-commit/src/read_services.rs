@@ -20,7 +20,7 @@ impl Node {
         });
     }
 
-    pub(crate) fn set_service_handler<S: Service<Response: Default>, F>(
+    fn set_service_handler<S: Service<Response: Default>, F>(
         &self,
         handler: fn(Node, S::Request) -> F,
     ) where

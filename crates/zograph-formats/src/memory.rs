@@ -246,7 +246,7 @@ mod tests {
         assert!(loads.iter().all(|memory| memory.reserve(MIB).try_grow(768 * MIB)));
     }
 
-    /// A known issue: see `journal/bugs/row-group-beside-large-footer.md`.
+    /// A known issue: see `journal/bug-row-group-beside-large-footer.md`.
     #[test]
     #[should_panic(expected = "exceed the memory for decoding")]
     fn row_group_and_footer_of_another_input_stay_within_limit() {

@@ -34,8 +34,10 @@ pub enum ResultType {
 
 impl ResultType {
     fn from_column(column_type: ColumnType) -> Self {
-        let scalar = Self::Scalar(column_type.get_scalar_type());
-        if column_type.is_scalar() { scalar } else { Self::List(Box::new(scalar)) }
+        match column_type {
+            ColumnType::Scalar(scalar) => Self::Scalar(scalar),
+            ColumnType::List(scalar) => Self::List(Box::new(Self::Scalar(scalar))),
+        }
     }
 
     fn from_table(table: &Table) -> Self {

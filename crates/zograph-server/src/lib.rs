@@ -7,12 +7,8 @@
 #![allow(clippy::disallowed_methods)]
 
 mod access;
-mod bolt;
-mod call;
 mod commit_pool;
-mod control;
 mod http;
-pub mod mcp;
 mod metrics;
 mod peer;
 mod repoll;
@@ -22,10 +18,9 @@ mod service;
 mod tls;
 
 pub use access::{
-    CreateTokenRequest, CreatedToken, Grants, JwtVerifier, RevokeTokenRequest, Token, TokenAction,
-    TokenAuditEntry, TokenAuditPage, TokenAuditRequest, TokenLimits, TokenList,
+    CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenAction,
+    TokenAuditEntry, TokenAuditPage, TokenAuditRequest, TokenList,
 };
-pub use control::{CancelledQuery, QueryList, RunningQuery, TokenUsage, UsageList};
 pub use http::error::{ErrorBody, ErrorResponse, get_status_code};
 pub use http::openapi::get_openapi_document;
 pub use http::timeout::{TIMEOUT_HEADER, is_timeout_error};

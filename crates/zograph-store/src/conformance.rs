@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -14,8 +14,6 @@ use crate::{Result, Store, StoreError, SwapOutcome, boxed_future};
 
 /// How often the races of the start-up check are repeated.
 const RACE_ROUND_COUNT: usize = 50;
-/// The losers of a race can wait for seconds, as they do for the lock of a key on SeaweedFS.
-const CONCURRENT_RACE_COUNT: usize = 10;
 const LATENCY_SAMPLE_COUNT: usize = 20;
 
 /// They surround `/` in byte order, which a store that walks directories sorts wrongly.
@@ -119,26 +117,19 @@ impl ConformanceCheck<'_> {
     }
 
     async fn check_races(&mut self) -> Result<()> {
-        let indexes = 0..RACE_ROUND_COUNT;
-        let keys = Vec::from_iter(indexes.map(|index| self.register_key(&format!("race-{index}"))));
-        for keys in keys.chunks(CONCURRENT_RACE_COUNT) {
-            // Every put ends before the cleanup, even if one race fails.
-            let results = join_all(keys.iter().map(|key| self.check_race(key))).await;
-            results.into_iter().collect::<Result<()>>()?;
+        for index in 0..RACE_ROUND_COUNT {
+            let (key, mut stragglers) =
+                (self.register_key(&format!("race-{index}")), Racers::new());
+            let result = self.store.run_races(&key, &mut stragglers).await;
+            // A race has stragglers only if it has a winner.
+            let late_outcomes: Vec<_> = stragglers.collect().await;
+            result?;
+            require_behavior(
+                !late_outcomes.iter().any(|it| matches!(it, SwapOutcome::Applied(_))),
+                "the store applied two puts with the same put condition",
+            )?;
         }
         Ok(())
-    }
-
-    async fn check_race(&self, key: &str) -> Result<()> {
-        let mut stragglers = Racers::new();
-        let result = self.store.run_races(key, &mut stragglers).await;
-        // A race has stragglers only if it has a winner.
-        let late_outcomes: Vec<_> = stragglers.collect().await;
-        result?;
-        require_behavior(
-            !late_outcomes.iter().any(|it| matches!(it, SwapOutcome::Applied(_))),
-            "the store applied two puts with the same put condition",
-        )
     }
 
     async fn check_reads_after_writes(&mut self) -> Result<()> {

@@ -15,7 +15,7 @@ pub struct StoreOptions {
     /// Accepts a store that applies a put with `If-Match` to a missing key, as MinIO 2025-01-20 does.
     /// It is off because a delayed put can then replace a lost head with an old one, which hides the
     /// loss of later commits. Turn it on only for a store that cannot be upgraded. See
-    /// `journal/bugs/if-match-on-missing-key.md`.
+    /// `journal/bug-if-match-on-missing-key.md`.
     pub allow_unsafe_if_match: bool,
 }
 

@@ -46,8 +46,6 @@ const SLOW_LINK_DURATION: Duration = Duration::from_secs(1);
 const MAX_SMALL_BYTES: u64 = 64 << 10;
 /// No client waits for a background transfer, so a large one is hedged only against a lost request.
 const MIN_BACKGROUND_HEDGE_DELAY: Duration = Duration::from_secs(2);
-/// A success after this long without one ends an outage, in which the pending attempts may have been lost.
-const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(1);
 /// A get that keeps receiving content may share its link, and gets up to this many timeouts.
 const MAX_TIMEOUT_COUNT: u32 = 10;
 
@@ -158,8 +156,7 @@ impl RequestSender {
         is_granted
     }
 
-    /// Like `send_attempt`, with hedges after 1, 2, 4, 8... times the hedge delay, and one as soon as
-    /// another request shows that an outage has ended.
+    /// Like `send_attempt`, with hedges after 1, 2, 4, 8... times the hedge delay.
     ///
     /// A bulk transfer gets one hedge at a time, whenever `progress` has stalled. Its first attempt
     /// continues, because a proxy may have buffered the content and still be sending it.
@@ -195,7 +192,6 @@ impl RequestSender {
                     + Duration::from_secs_f64(size.get_bytes() as f64 / HEDGE_BYTES_PER_SECOND)
             };
             let mut interval_count = 0u32;
-            let mut last_success = (self.success_count.load(Ordering::Relaxed), start);
             let start_hedge = |_| {
                 if is_bulk() || size.get_bytes() > MAX_SMALL_BYTES && self.is_link_slow(start) {
                     // One interval after the stall, so that the previous hedge has ended.
@@ -205,16 +201,6 @@ impl RequestSender {
                 }
                 if start.elapsed() < compute_delay() {
                     return None;
-                }
-                let success_count = self.success_count.load(Ordering::Relaxed);
-                if success_count != last_success.0 {
-                    let (_, time) =
-                        std::mem::replace(&mut last_success, (success_count, Instant::now()));
-                    if time.elapsed() >= MIN_OUTAGE_DURATION + compute_delay()
-                        && self.try_acquire_retry()
-                    {
-                        return Some(start_attempt(false));
-                    }
                 }
                 interval_count += 1;
                 (interval_count.is_power_of_two() && self.try_acquire_hedge())

@@ -18,13 +18,12 @@ use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadRoute, Result};
 use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
-    ChangesRequest, DiffRequest, DiffResponse, MergeCheckRequest, MergePlanRequest,
-    RowHistoryRequest, RowHistoryResponse,
+    ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MergeCheckRequest,
+    MergePlanRequest, RowHistoryRequest, RowHistoryResponse,
 };
 use crate::query::{QueryRequest, TransactionRequest};
 use crate::response_memory::ResponseReservation;
-use crate::snapshot_id::SnapshotId;
-use crate::stream::{QueryStreamRequest, RecordRequest};
+use crate::stream::QueryStreamRequest;
 use crate::{
     Database, JsonShape, LogRequest, LogResponse, MemoryClass, ReadOperation, ReadRequest,
     TablesRequest, TablesResponse, WriteReceiptRequest, WriteResponse, run_with_memory_budget,
@@ -74,7 +73,7 @@ impl FollowerRead for ReadRequest {
     const KIND: u8 = b'R';
 
     fn get_route(&self) -> (&str, ReadRoute) {
-        let version = self.version.or(SnapshotId::peek_version(self.snapshot.as_deref()));
+        let version = self.version;
         let route = match self.requests.first() {
             Some(ReadOperation::Get { table, key }) => create_route(version, &(table, key)),
             Some(ReadOperation::Edges { table, from, to, .. }) => {
@@ -97,8 +96,7 @@ impl FollowerRead for QueryRequest {
     const KIND: u8 = b'Q';
 
     fn get_route(&self) -> (&str, ReadRoute) {
-        let version = self.version.or(SnapshotId::peek_version(self.snapshot.as_deref()));
-        (&self.branch, create_route(version, &(&self.query, &self.parameters)))
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters)))
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {
@@ -110,24 +108,11 @@ impl FollowerRead for QueryStreamRequest {
     const KIND: u8 = b'S';
 
     fn get_route(&self) -> (&str, ReadRoute) {
-        let version = self.version.or(SnapshotId::peek_version(self.snapshot.as_deref()));
-        (&self.branch, create_route(version, &(&self.query, &self.parameters)))
+        (&self.branch, create_route(self.version, &(&self.query, &self.parameters)))
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {
         database.encode_single_batch(self).await
-    }
-}
-
-impl FollowerRead for ChangesRequest {
-    const KIND: u8 = b'C';
-
-    fn get_route(&self) -> (&str, ReadRoute) {
-        (&self.branch, ReadRoute { class: ReadClass::LongPoll, ..create_route(None, &self.table) })
-    }
-
-    async fn answer_locally(self, database: &Database) -> Result<Bytes> {
-        Ok(encode_row(&database.poll_feed(self).await?))
     }
 }
 
@@ -152,9 +137,7 @@ macro_rules! define_follower_reads {
                 Some((&ReadRequest::KIND, json)) => answer_json::<ReadRequest>(database, json).await,
                 Some((&QueryRequest::KIND, json)) => answer_json::<QueryRequest>(database, json).await,
                 Some((&QueryStreamRequest::KIND, json)) => answer_json::<QueryStreamRequest>(database, json).await,
-                Some((&RecordRequest::KIND, json)) => answer_json::<RecordRequest>(database, json).await,
                 Some((&MergePlanRequest::KIND, json)) => answer_json::<MergePlanRequest>(database, json).await,
-                Some((&ChangesRequest::KIND, json)) => answer_json::<ChangesRequest>(database, json).await,
                 $(Some(($kind, json)) => answer_json::<$request>(database, json).await,)*
                 _ => Err(Error::new(ErrorCode::Internal, "the forwarded read has an unknown kind")),
             }
@@ -168,6 +151,8 @@ define_follower_reads! {
         |request| (&request.branch, create_route(None, &request.write_id));
     TablesRequest, b'T', list_tables,
         |request| (&request.branch, create_route(None, &request.version));
+    ChangesRequest, b'C', get_changes,
+        |request| (&request.branch, ReadRoute { class: ReadClass::LongPoll, ..create_route(None, &"changes") });
     RowHistoryRequest, b'H', get_row_history,
         |request| (&request.branch, create_route(None, &(&request.table, &request.key)));
     TransactionRequest, b'X', run_transaction,
@@ -257,6 +242,17 @@ impl Database {
             None => run_locally().await,
         }
     }
+
+    /// Like [`forward_request`](Self::forward_request), with the response decoded.
+    async fn forward_and_decode<T: DeserializeOwned>(
+        &self,
+        request: &impl FollowerRead,
+    ) -> Option<Result<T>> {
+        match self.forward_request(request).await? {
+            Ok(json) => decode_json(json).map(Ok),
+            Err(error) => Some(Err(error)),
+        }
+    }
 }
 
 /// A read that a server sends to a replica of its branch, if the branch has any.
@@ -290,18 +286,17 @@ define_routed_reads! {
 }
 
 impl RoutedRead for ChangesRequest {
-    /// The JSON itself.
-    type Response = Bytes;
+    type Response = ChangesResponse;
 
     /// Splits a long poll into short ones, so that a retry on another replica does not extend it.
-    async fn route_read(self, database: &Database) -> Result<Bytes> {
+    async fn route_read(self, database: &Database) -> Result<ChangesResponse> {
         let read_page = |request: Self| async move {
             let short_poll = Self { wait_s: request.wait_s.min(1), ..request.clone() };
-            let decode_page = |answer: Bytes| decode_row("page of the feed", &answer).ok();
-            database
-                .route_request(&short_poll, decode_page, || database.poll_feed(request.clone()))
-                .await
+            match database.forward_and_decode(&short_poll).await {
+                Some(page) => page,
+                None => database.get_changes(request).await,
+            }
         };
-        self.poll_until_change(read_page).await?.encode_json()
+        self.poll_until_change(read_page).await
     }
 }

@@ -29,7 +29,6 @@ pub mod branches;
 mod counts;
 mod cursor;
 mod database;
-mod descriptions;
 mod forwarding;
 mod history;
 mod json_shape;
@@ -45,10 +44,8 @@ mod rebase;
 mod response_memory;
 mod roles;
 mod row_rights;
-mod snapshot_id;
 pub mod stream;
 mod tables;
-mod tasks;
 mod write;
 
 pub use api::*;
@@ -64,9 +61,8 @@ pub use zograph_commit::{
     DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,
 };
 pub use zograph_graph::{
-    ColumnDefinition, ColumnType, IndexKind, IndexState, Mutation, OwnerDefinition, Precondition,
-    Record, ScalarType, SearchIndexDefinition, TableDefinition, TableKind, Value,
-    check_json_integers, parse_exact_json,
+    ColumnDefinition, ColumnType, IndexState, Mutation, OwnerDefinition, Precondition, Record,
+    ScalarType, TableDefinition, TableKind, Value, check_json_integers, parse_exact_json,
 };
 pub use zograph_store::{Runtime, Store, StoreOptions};
 pub use zograph_table::{

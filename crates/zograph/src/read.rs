@@ -17,7 +17,6 @@ use crate::{
         DEFAULT_ROW_PAGE_LENGTH, MAX_READ_OPERATION_COUNT, MAX_RESPONSE_BYTES, resolve_page_length,
     },
     page::{JsonPage, Page},
-    snapshot_id::{SnapshotId, check_cursor_version, get_selector},
 };
 
 /// The version of a paged read, and the last key that it returned.
@@ -179,9 +178,7 @@ async fn read_pages<P: Page>(
     let reader = Reader { cursors, request, snapshot, schema: &schema, response_bytes };
     let reads =
         (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
-    let read_id = SnapshotId::read_text(cursors.database_id, &cursors.branch, snapshot.version());
-    let (pages, id) = futures::try_join!(run_concurrently(reads), read_id)?;
-    P::build_response(snapshot.version(), id, pages)
+    P::build_response(snapshot.version(), run_concurrently(reads).await?)
 }
 
 /// Returns the JSON of [`read_pages`], from the response cache if `request` states a version.
@@ -196,7 +193,6 @@ async fn read_json_pages(
     let build_response = || read_pages::<JsonPage>(request, cursors, &snapshot).map_ok(Bytes::from);
     // The row cache has single rows, and the latest version changes too soon to be read again.
     let is_version_stated = request.version.is_some()
-        || request.snapshot.is_some()
         || request.tag.is_some()
         || request.time.is_some()
         || cursors.positions.iter().any(Option::is_some);
@@ -216,7 +212,7 @@ impl Database {
         let (request, cursors) = (&request, &cursors);
         let read_snapshot =
             |snapshot| async move { read_pages::<ReadResult>(request, cursors, &snapshot).await };
-        branch.continue_read(version, read_snapshot).await
+        branch.read(version, read_snapshot).await
     }
 
     /// Returns the JSON of what [`read`](Self::read) returns, without allocating for each row.
@@ -230,7 +226,7 @@ impl Database {
             let read_snapshot = |snapshot| read_json_pages(&request, &cursors, snapshot);
             match version.is_none() && request.is_small() {
                 true => Box::pin(branch.read_speculatively(read_snapshot)).await,
-                false => branch.continue_read(version, read_snapshot).await,
+                false => branch.read(version, read_snapshot).await,
             }
         };
         self.route_request(&request, Some, run_locally).await
@@ -249,14 +245,39 @@ impl Database {
             .decode_cursors(self.load_database_id().await?, self.get_branch(&request.branch)?)
             .await?;
         let mut cursor_versions = cursors.positions.iter().flatten().map(|position| position.0);
+        let (tag, time) = (request.tag.as_deref(), request.time.as_deref());
         let first_cursor_version = cursor_versions.clone().next();
-        let version = self.select_version(get_selector!(request), first_cursor_version).await?;
-        if let Some(version) = version {
-            cursor_versions.try_for_each(|other| check_cursor_version(other, version))?;
-        }
-        if request.snapshot.is_none() {
-            cursors.branch.confirm_cached_version(version).await?;
+        let version = self
+            .select_version(&request.branch, request.version, tag, time, first_cursor_version)
+            .await?;
+        if let Some(version) = version
+            && let Some(cursor_version) = cursor_versions.find(|other| *other != version)
+        {
+            let message = format!(
+                "`cursor` reads version {cursor_version}, but the request reads version {version}"
+            );
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
         Ok((version, cursors))
+    }
+
+    /// Returns the version that a read selects, or `None` for the latest. A cursor has the version
+    /// that `time`, or no selector, gave its first page.
+    pub(crate) async fn select_version(
+        &self,
+        branch: &str,
+        version: Option<u64>,
+        tag: Option<&str>,
+        time: Option<&str>,
+        cursor_version: Option<u64>,
+    ) -> Result<Option<u64>> {
+        match (self.resolve_version(branch, version, tag).await?, time, cursor_version) {
+            (Some(_), Some(_), _) => Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "give only one of `version`, `tag` and `time`",
+            )),
+            (None, Some(time), None) => Box::pin(self.resolve_time(branch, time)).await.map(Some),
+            (version, ..) => Ok(version.or(cursor_version)),
+        }
     }
 }

@@ -42,8 +42,7 @@ def build_request(method: str, path: str, fields: Mapping[str, Any]) -> Request:
         name: encode_json(value) if isinstance(value, bool | dict) else value
         for name, value in fields.items()
     }
-    query = urlencode(texts, doseq=True, quote_via=quote)
-    return Request(method, f"{path}?{query}" if query else path)
+    return Request(method, f"{path}?{urlencode(texts, quote_via=quote)}" if texts else path)
 
 
 def generate_write_id() -> str:

@@ -47,9 +47,7 @@ class Write(Generic[T]):
         self._is_dry_run = bool(fields.get("dry_run"))
         self.is_id_generated = fields.get("write_id") is None
         self._write_id = generate_write_id() if self.is_id_generated else fields["write_id"]
-        # A change of the whole database names no branch, and has its write ID on main.
-        self.identity = {"branch": fields.get("branch", "main"), "write_id": self._write_id}
-        self._sent_identity = self.identity if "branch" in fields else {"write_id": self._write_id}
+        self.identity = {"branch": fields["branch"], "write_id": self._write_id}
 
     async def send_fields(
         self,
@@ -63,7 +61,7 @@ class Write(Generic[T]):
         `typed_fields` replace those of `fields` by their typed form, which is another payload. If
         the ID is committed with the plain form, as earlier releases sent it, that form is replayed.
         """
-        fields = {**fields, **self._sent_identity}
+        fields = {**fields, **self.identity}
         request = build_request(method, path, {**fields, **(typed_fields or {})})
         try:
             return await self._send_request(request)

@@ -15,9 +15,8 @@ class VersionOptions(BranchOptions, total=False):
 
 
 class SnapshotOptions(VersionOptions, total=False):
-    """Selects a version by number, by tag or by the `snapshot` of a result; else the latest."""
+    """Selects a version by number or by tag; the latest by default."""
 
-    snapshot: str | None
     tag: str | None
 
 
@@ -63,7 +62,6 @@ class DiffOptions(BranchOptions, total=False):
     to_tag: str | None
     merge_base: bool
     table: str | None
-    ignore_columns: Sequence[str]
 
 
 class GuardedWriteOptions(WriteOptions, total=False):
@@ -85,7 +83,6 @@ class CompactionOptions(BranchOptions, total=False):
     parallelism: int | None
     include_inherited: bool
     drop_tombstones: bool
-    min_change_percent: int
 
 
 class FileOptions(TypedDict, total=False):

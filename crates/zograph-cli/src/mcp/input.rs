@@ -4,8 +4,9 @@
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use zograph_server::mcp::MALFORMED_CALL_TOOL;
 
+/// Replaces the tool of a call that cannot be parsed. Its argument `message` has the cause.
+pub(super) const MALFORMED_CALL_TOOL: &str = "zograph/malformed_call";
 /// The library refuses a longer line itself.
 const MAX_LINE_BYTES: u64 = 16 << 20;
 const PIPE_BYTES: usize = 64 << 10;

@@ -372,11 +372,7 @@ mod tests {
                 table.admit_attempt(&attempt, None, false, start + Duration::from_secs(time_s));
             matches!(admission, Admission::New(..))
         };
-        assert!(!is_admitted(
-            JobOperation::Renew { id, driver: 0, timeout_ms: 1, progress: None },
-            1.1,
-            0
-        ));
+        assert!(!is_admitted(JobOperation::Renew { id, timeout_ms: 1, progress: None }, 1.1, 0));
         assert!(!is_admitted(JobOperation::AbortIfOverdue(id), 0.0, 2));
         assert!(is_admitted(JobOperation::AbortIfOverdue(id), 0.0, 3));
     }

@@ -30,14 +30,10 @@ const MAX_UNITS_PER_COPY: usize = 8;
 /// refuse writes that overlap by chance while the committer is idle.
 const SLACK_UNITS: usize = 3;
 
-/// A queue is a burst until it has been long at the end of this many consecutive periods. The rate of
-/// a shorter time says nothing about the committer, whose caches may be cold.
-const MAX_BURST_PERIOD_COUNT: usize = 8;
-
 /// The evidence that the queue is too long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Overload {
-    /// The queue has outlasted a burst, or a request has waited too long in it.
+    /// The queue has overflowed, or a request has waited too long in it.
     Sustained,
     /// Clients send copies of writes that are not yet answered.
     Resent,
@@ -75,8 +71,6 @@ pub(super) struct CreditAllocator {
     /// `overload` ends.
     min_queue_limit: usize,
     overload: Option<Overload>,
-    /// The consecutive periods that have ended with a long queue.
-    long_queue_period_count: usize,
     shares: HashMap<SenderId, Share>,
     /// The sums over `shares`.
     pending: usize,
@@ -120,7 +114,6 @@ impl CreditAllocator {
             copies_in_period: 0,
             is_period_overloaded: false,
             overload: None,
-            long_queue_period_count: 0,
             publisher: PublisherLoad::default(),
         }
     }
@@ -140,11 +133,6 @@ impl CreditAllocator {
 
     pub(super) fn is_overloaded(&self) -> bool {
         self.overload.is_some()
-    }
-
-    /// The pending units that are not yet sequenced.
-    fn count_queued_units(&self) -> usize {
-        self.pending - self.publishing
     }
 
     pub(super) fn get_pending_units(&self) -> usize {
@@ -178,6 +166,9 @@ impl CreditAllocator {
 
     /// Counts an admitted request, and returns whether its sender's credit is limited.
     pub(super) fn add_pending(&mut self, sender: SenderId, units: usize) -> bool {
+        if self.pending - self.publishing >= self.queue_limit {
+            self.shorten_queue(Overload::Sustained);
+        }
         let share = self.shares.entry(sender).or_default();
         let arrived = share.promised.min(units);
         share.promised -= arrived;
@@ -277,19 +268,11 @@ impl CreditAllocator {
         }
         self.drained_units =
             (self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed)) as usize;
-        let target_units = self.compute_target_units();
-        let is_queue_long =
-            self.count_queued_units() >= target_units.max(self.min_queue_limit) * 3 / 4;
-        self.long_queue_period_count =
-            if is_queue_long { self.long_queue_period_count + 1 } else { 0 };
-        if self.long_queue_period_count >= MAX_BURST_PERIOD_COUNT {
-            self.shorten_queue(Overload::Sustained);
-        }
         // The limit falls gradually, so that one slow period refuses nothing.
-        let limit = target_units.max(self.queue_limit * 3 / 4);
+        let limit = self.compute_target_units().max(self.queue_limit * 3 / 4);
         // Nothing is sequenced while the state loads, and senders then keep their backlog.
-        let has_drained =
-            self.sequenced_in_period > 0 && self.count_queued_units() < self.min_queue_limit / 4;
+        let has_drained = self.sequenced_in_period > 0
+            && self.pending - self.publishing < self.min_queue_limit / 4;
         if !self.is_period_overloaded && (has_drained || self.shares.is_empty()) {
             self.min_queue_limit = (self.min_queue_limit * 2).min(*self.limits.start());
             self.overload.take_if(|_| self.min_queue_limit == *self.limits.start());
@@ -374,20 +357,6 @@ mod tests {
     }
 
     #[test]
-    fn a_burst_on_a_cold_committer_does_not_shrink_the_queue() {
-        let (mut now, sender) = (Instant::now(), SenderId(1));
-        let mut allocator = CreditAllocator::new(SizeClass::Small, 4096..=4096, now);
-        for _ in 0..5 {
-            (0..1200).for_each(|_| _ = allocator.add_pending(sender, 1));
-            allocator.record_sequenced(50);
-            allocator.remove_pending(sender, 50);
-            now += QUEUE_TIME;
-            allocator.update_load(PublisherLoad::default(), now);
-            assert_eq!((allocator.get_capacity(), allocator.is_overloaded()), (4096, false));
-        }
-    }
-
-    #[test]
     fn many_senders_of_large_requests_get_no_more_than_the_capacity() {
         let capacity = MAX_COST_UNITS * 4;
         let limits = capacity..=capacity;
@@ -411,7 +380,6 @@ mod tests {
     fn the_capacity_follows_the_sequenced_rate_and_ignores_records_that_wait_for_the_store() {
         let (mut now, sender) = (Instant::now(), SenderId(1));
         let mut allocator = CreditAllocator::new(SizeClass::Small, 100..=10_000, now);
-        allocator.add_pending(sender, 10_000);
         for (units_per_period, expected_capacity) in [(10, 100), (700, 700), (50_000, 10_000)] {
             for _ in 0..20 {
                 now += QUEUE_TIME;
@@ -422,8 +390,6 @@ mod tests {
             }
             assert_eq!(allocator.get_capacity(), expected_capacity);
         }
-        allocator.record_dequeued(10_000);
-        allocator.remove_pending(sender, 10_000);
         allocator.queue_limit = 100;
         allocator.add_pending(sender, 3000);
         allocator.record_sequenced(3000);

@@ -50,13 +50,6 @@ impl MergePlan {
     pub(super) fn count_rows(&self) -> u64 {
         self.runs.iter().map(Run::row_count).sum()
     }
-
-    /// A smaller merge stays in the committer, because it leaves its output in the cache there.
-    fn is_worth_tasks(&self) -> bool {
-        self.count_rows() > 2 * self.tables.get_options().fragment_rows
-            && self.runs.iter().map(Run::stored_bytes).sum::<u64>()
-                > self.tables.get_cache_fill_bytes()
-    }
 }
 
 /// Plans at most one merge per tree, among the runs that no job and no running merge has claimed.
@@ -88,7 +81,7 @@ pub(super) fn plan_merges(
             tree: id,
             runs: candidates[range].iter().flatten().copied().cloned().collect(),
             is_bottom,
-            tables: Snapshot::get_merge_tables(snapshot.tables(), id),
+            tables: snapshot.get_merge_tables(id),
         })
     });
     plans.collect()
@@ -162,17 +155,9 @@ pub(super) async fn run_merge(committer: &Arc<Committer>, plan: &MergePlan) -> R
         Some(published) => published.snapshot.choose_purged_version(plan.tree, &plan.runs).await?,
         None => 0,
     };
-    let context = &committer.scope.context;
-    let start_tasks =
-        || (context.merge_on_members)(context, &namer, plan.tree, &plan.runs, purged_version);
-    let output = match plan.is_worth_tasks().then(start_tasks).flatten() {
-        Some(merge) => merge.await?,
-        None => {
-            let tombstones = create_tombstone_policy(purged_version);
-            // Two ranges at a time leave the other cores to commits.
-            plan.tables.merge_runs(&namer, &plan.runs, KeyRange::all(), tombstones, 2).await?
-        }
-    };
+    let tombstones = create_tombstone_policy(purged_version);
+    // Two ranges at a time leave the other cores to commits.
+    let output = plan.tables.merge_runs(&namer, &plan.runs, KeyRange::all(), tombstones, 2).await?;
     let rewrite = Rewrite {
         tree: plan.tree,
         inputs: plan.runs.iter().map(Run::id).collect(),

@@ -297,8 +297,7 @@ impl Sequencer {
         let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
-                receipt.version = self.group.snapshot.version() + 1;
-                receipt.commit_id = self.group.snapshot.state.compute_next_commit_id(&record);
+                receipt.version = self.group.snapshot.version() + 1
             }
             Ok(receipt) if receipt.replayed => {
                 self.committer.scope.increment_counter(Counter::Replays)

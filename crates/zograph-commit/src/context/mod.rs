@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zograph_cluster::{Cluster, Peer, ReplicaRanking};
 use zograph_store::{Runtime, Store};
-use zograph_table::{FileNamer, Run, TableStore, TreeId};
+use zograph_table::TableStore;
 
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
 pub(crate) use adaptive_delay::AdaptiveDelay;
@@ -53,16 +53,6 @@ const EXPECTED_WAITER_COUNT: f64 = 400.0;
 type CatalogUpdater =
     Box<dyn Fn(&Arc<Context>, NameEntry) -> BoxFuture<'static, Result<bytes::Bytes>> + Send + Sync>;
 
-/// Merges runs of a tree with tasks, and drops their tombstones up to a version. Returns `None` if no
-/// other member can take part.
-type MergeOnMembers = fn(
-    &Arc<Context>,
-    &FileNamer,
-    TreeId,
-    &[Run],
-    u64,
-) -> Option<BoxFuture<'static, Result<Option<Run>>>>;
-
 /// What all branches of a node share.
 pub(crate) struct Context {
     pub(crate) store: Store,
@@ -87,8 +77,6 @@ pub(crate) struct Context {
     /// The heavy evaluations that have just begun, and the long ones.
     pub(crate) run_queues: PerClass<[RunQueue; 2]>,
     pub(crate) log_budget: LogBudget,
-    pub(crate) worker: crate::tasks::WorkerState,
-    pub(crate) merge_on_members: MergeOnMembers,
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,

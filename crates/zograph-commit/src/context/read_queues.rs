@@ -18,8 +18,6 @@ const MAX_LONG_POLL_COUNT: usize = 4096;
 const MAX_WAITING_COUNT: usize = 4096;
 /// A queue refuses reads while its oldest has waited this long, or four times that for large ones.
 const MAX_DELAY: Duration = Duration::from_millis(250);
-/// The same for normal reads. The sender of a read that waits longer probes the replica, which adds load.
-const MAX_NORMAL_DELAY: Duration = Duration::from_millis(100);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,8 +26,6 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_micros(900);
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.1;
 const MIN_SHARE: f64 = 0.04;
-/// Below this, refusals take more CPU time than the answers would, and the caches never fill.
-const MIN_NORMAL_SHARE: f64 = 0.15;
 
 /// One queue for each [`ReadClass`](crate::ReadClass).
 pub(crate) struct ReadQueues {
@@ -61,7 +57,7 @@ impl ReadQueues {
         };
         let now = Instant::now();
         Arc::new(Self {
-            normal: create_queue(pools.thread_count * READS_PER_THREAD, MAX_NORMAL_DELAY),
+            normal: create_queue(pools.thread_count * READS_PER_THREAD, MAX_DELAY),
             large: create_queue(pools.thread_count, MAX_DELAY * 4),
             long_polls: create_queue(MAX_LONG_POLL_COUNT, MAX_DELAY),
             pools,
@@ -111,8 +107,7 @@ impl ReadQueues {
             ..*contention
         };
         let full_capacity = self.pools.thread_count * READS_PER_THREAD;
-        self.normal
-            .set_capacity((full_capacity as f64 * share.max(MIN_NORMAL_SHARE)).ceil() as usize);
+        self.normal.set_capacity((full_capacity as f64 * share).ceil() as usize);
     }
 
     /// Releases the `permit` of a large read that has taken `duration`. One such read fills a thread,

@@ -23,7 +23,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A timer can fire this late on an idle core.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-const PAUSE_PER_DELAY: u32 = 7;
+const PAUSE_PER_DELAY: u32 = 12;
 
 /// Leaves about 40 forks a second to a process that other work saturates.
 const MAX_PAUSE: Duration = Duration::from_millis(100);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zograph_table::TreeId;
 
-use super::{CheckpointRef, Edit, Record, Schedule};
+use super::{CheckpointRef, Edit, Record};
 
 /// The state of a branch after the record at `position`, apart from its rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -39,8 +39,6 @@ pub struct Control {
     pub bounds: Bounds,
     /// Only in `main`: whether the database has had a token.
     pub has_tokens: bool,
-    /// Only in `main`: the jobs that the servers start by themselves.
-    pub schedule: Schedule,
 }
 
 /// The collector's fence: no new reference may point below these bounds.
@@ -97,9 +95,6 @@ pub struct OpenJob {
     /// After this time on the store's clock, any process may abort the job.
     pub deadline_ms: u64,
     pub progress: JobProgress,
-    /// Identifies the process that may renew and close the job, and publish its rewrites. It is 0
-    /// until another process continues the job.
-    pub driver: u64,
 }
 
 impl Claim {
@@ -147,13 +142,6 @@ impl Control {
                     job.progress = progress.clone();
                 }
             }
-            Edit::ReplaceDriver { id, driver } => {
-                self.jobs
-                    .iter_mut()
-                    .filter(|job| job.id == *id)
-                    .for_each(|job| job.driver = *driver);
-            }
-            Edit::SetSchedule(schedule) => self.schedule = *schedule,
             Edit::CloseJob(id) => self.jobs.retain(|job| job.id != *id),
             Edit::RaiseBounds(bounds) => self.bounds = *bounds,
             Edit::RecordTokens => self.has_tokens = true,
@@ -175,12 +163,5 @@ impl LogState {
         for edit in &record.edits {
             Arc::make_mut(&mut self.control).apply(edit, self.position);
         }
-    }
-
-    /// The ID that the commit of `record` has after [`advance`](Self::advance).
-    pub(crate) fn compute_next_commit_id(&self, record: &Record) -> Option<super::CommitId> {
-        let commit = record.commit.as_ref()?;
-        let time_ms = self.time_ms.max(commit.time_ms);
-        Some(super::CommitId::new(self.position + 1, &commit.write_id, time_ms))
     }
 }

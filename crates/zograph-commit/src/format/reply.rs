@@ -4,7 +4,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::Runtime;
 
-use super::CommitId;
 use crate::{Error, Result};
 
 /// The answer to an accepted write.
@@ -15,8 +14,6 @@ pub struct Receipt {
     pub replayed: bool,
     /// What the evaluator returned.
     pub result: Bytes,
-    /// The ID of the commit `version`; `None` for a request that is not a write.
-    pub commit_id: Option<CommitId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Finds the swaps at which a committer may have moved to a copy of its store.
 //!
 //! A swap succeeds in a copy only if the copy has the committer's latest head, so the head must
-//! have been unchanged for as long as copying it takes. See `journal/bugs/redirected-committer.md`.
+//! have been unchanged for as long as copying it takes. See `journal/bug-redirected-committer.md`.
 
 use std::time::Duration;
 

@@ -74,14 +74,6 @@ impl JobRequest {
 }
 
 impl OpenJob {
-    /// Fails with `WriteInProgress` unless `driver` runs the job.
-    pub(crate) fn check_driver(&self, driver: u64) -> Result<()> {
-        if self.driver == driver {
-            return Ok(());
-        }
-        Err(Error::new(ErrorCode::WriteInProgress, "another server is continuing the job"))
-    }
-
     /// Whether the job is a backup that is still choosing the heads to copy.
     pub fn is_backup_reading_heads(&self) -> bool {
         self.kind == BACKUP_JOB_KIND

@@ -26,13 +26,11 @@ pub(crate) enum JobOperation {
     },
     Renew {
         id: JobId,
-        driver: u64,
         timeout_ms: u64,
         progress: Option<JobProgress>,
     },
     Close {
         id: JobId,
-        driver: u64,
         state: JobState,
     },
     AbortIfOverdue(JobId),
@@ -41,13 +39,6 @@ pub(crate) enum JobOperation {
     /// Aborts the job and fences its write ID, so that no copy of its request starts it again. A job
     /// that has failed is fenced too if [`is_restartable`].
     Cancel(JobId),
-    /// Makes `driver` the job's driver, unless the job has been renewed since it had `deadline_ms`.
-    Continue {
-        id: JobId,
-        driver: u64,
-        deadline_ms: u64,
-        timeout_ms: u64,
-    },
 }
 
 impl JobOperation {
@@ -77,32 +68,15 @@ impl JobOperation {
                 let version = open_job(scope, transaction, *id, request, *file_sequence, now_ms);
                 return Ok(encode_row(&version.await?));
             }
-            Self::Renew { id, driver, timeout_ms, progress } => {
+            Self::Renew { id, timeout_ms, progress } => {
                 let job = require_open_job(transaction, *id).await?;
-                job.check_driver(*driver)?;
                 // A delayed heartbeat must not make the job cancellable again.
                 let progress = progress.clone().filter(|_| !is_publishing(transaction, &job));
                 let progress = progress.unwrap_or(job.progress);
                 let deadline_ms = now_ms.saturating_add(*timeout_ms);
                 transaction.edits.push(Edit::RenewJob { id: *id, deadline_ms, progress });
             }
-            Self::Close { id, driver, state } => {
-                let job = transaction.snapshot().get_control().find_job(*id);
-                job.map_or(Ok(()), |job| job.check_driver(*driver))?;
-                close_job(transaction, *id, state.clone());
-            }
-            &Self::Continue { id, driver, deadline_ms, timeout_ms } => {
-                transaction.watch_position();
-                let job = require_open_job(transaction, id).await?;
-                if job.deadline_ms != deadline_ms {
-                    job.check_driver(driver)?;
-                }
-                // The deadline must change, so that the request of another standby is refused.
-                let deadline_ms =
-                    now_ms.saturating_add(timeout_ms).max(job.deadline_ms.saturating_add(1));
-                transaction.edits.push(Edit::ReplaceDriver { id, driver });
-                transaction.edits.push(Edit::RenewJob { id, deadline_ms, progress: job.progress });
-            }
+            Self::Close { id, state } => close_job(transaction, *id, state.clone()),
             Self::Cancel(id) => {
                 let key = encode_write_id_key(&id.encode_key());
                 let write_id = transaction.get(SETTING_TREE, &key).await?;
@@ -235,7 +209,6 @@ async fn open_job(
         claim: request.claim.clone(),
         deadline_ms: now_ms.saturating_add(request.timeout.as_millis() as u64),
         progress: JobProgress::default(),
-        driver: 0,
     };
     let jobs = control.jobs.iter().chain([&job]);
     if jobs.map(|job| encode_row(job).len() + PROGRESS_BYTES).sum::<usize>() > MAX_JOB_BYTES {

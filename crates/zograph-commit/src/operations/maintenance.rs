@@ -10,7 +10,7 @@ use zograph_table::{Run, TreeId};
 use super::{EXPIRY_JOB_KIND, ExpiryOperation, RETENTION_KEY};
 use crate::format::{
     Bounds, Control, Edit, JobId, OpenJob, OrderedRun, Rewrite, SEGMENT_TREE, SETTING_TREE,
-    ScheduleEntry, ScheduledJob, Segment, encode_row,
+    Segment, encode_row,
 };
 use crate::state::compute_order;
 use crate::{COLLECTION_JOB_KIND, Error, ErrorCode, Result, Transaction};
@@ -40,18 +40,12 @@ pub(crate) enum MaintenanceOperation {
     SetErasedPosition(u64),
     /// Records in `main` that the database has had a token.
     RecordTokens,
-    /// Changes when `job` is next due, if its entry is still `expected`.
-    PostponeJob {
-        job: ScheduledJob,
-        expected: ScheduleEntry,
-        due_ms: u64,
-    },
 }
 
 /// What protects the output files of a rewrite from the collector.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum RewriteWriter {
-    Job { id: JobId, driver: u64 },
+    Job(JobId),
     Committer { file_sequence: u64 },
 }
 
@@ -101,13 +95,6 @@ impl MaintenanceOperation {
                 transaction.put(SETTING_TREE, DELETION_FENCE_KEY, encode_row(&fence));
             }
             Self::RecordTokens => transaction.edits.push(Edit::RecordTokens),
-            &Self::PostponeJob { job, expected, due_ms } => {
-                if control.schedule.get_entry(job) != Some(expected) {
-                    return Err(create_conflict("the schedule has changed"));
-                }
-                let entry = Some(ScheduleEntry { due_ms, ..expected });
-                transaction.edits.push(Edit::SetSchedule(control.schedule.with_entry(job, entry)));
-            }
         }
         Ok(Bytes::new())
     }
@@ -161,11 +148,14 @@ fn decide_rewrite(
         return published.ok_or_else(|| create_conflict("the input runs have been replaced"));
     };
     match writer {
-        RewriteWriter::Job { id, driver } => {
-            let job =
-                snapshot.get_control().find_job(id).filter(|job| job.claim.contains(rewrite.tree));
-            job.ok_or_else(|| create_conflict("the job is not open, or has not claimed the tree"))?
-                .check_driver(driver)?;
+        RewriteWriter::Job(id) => {
+            if !snapshot
+                .get_control()
+                .find_job(id)
+                .is_some_and(|job| job.claim.contains(rewrite.tree))
+            {
+                return Err(create_conflict("the job is not open, or has not claimed the tree"));
+            }
         }
         RewriteWriter::Committer { file_sequence } => {
             transaction.require_files(file_sequence, None)?;

@@ -39,8 +39,6 @@ pub(crate) struct Link {
     pub(super) is_incompatible: bool,
     /// The head has advanced while the route was failing.
     has_outlived_failure: bool,
-    /// When the head first advanced after a refusal, which no further call may have followed.
-    first_refused_swap_time: Option<Instant>,
     /// Of the calls that need only processors and the network. It shows overloaded machines.
     pub(crate) peak_latency: DecayingPeak,
 }
@@ -73,12 +71,8 @@ impl Link {
         self.peak_latency.record_value(latency.min(BASE_TIMEOUT * 5), now);
     }
 
-    /// The last swap of a killed process can take effect after its port has closed, so only a swap after
-    /// `RESPONSE_TIMEOUT` shows that it is running.
     pub(crate) fn record_swap(&mut self, now: Instant) {
-        self.has_outlived_failure |= self.is_silent(now)
-            || self.is_refused
-                && now - *self.first_refused_swap_time.get_or_insert(now) > RESPONSE_TIMEOUT;
+        self.has_outlived_failure |= self.is_failing(now);
     }
 
     /// For how long the peer has answered no call.

@@ -13,9 +13,6 @@ const MAX_LEVEL: u32 = (MAX_REPLICA_COUNT / MIN_BUSY_COUNT).ilog2() + 1;
 const LEVEL_DURATION_S: u32 = 30;
 
 const WINDOW: Duration = Duration::from_millis(500);
-/// A load counts once it has lasted this many windows. The first reads of a replica cost far more than
-/// later ones, so each new replica would otherwise ask for further ones.
-const SUSTAINED_WINDOW_COUNT: usize = 6;
 const BUSY_COMMITS_PER_S: f64 = 8.0;
 
 /// What a read costs outside its evaluation: its messages, its task and its share of a head read.
@@ -65,14 +62,12 @@ pub(super) struct LoadMeter {
     branch_thread_time: Duration,
     /// Of the previous window.
     core_count: f64,
-    /// The estimates of the last windows for all replicas together, the newest first.
-    branch_core_counts: [f64; SUSTAINED_WINDOW_COUNT],
 }
 
 /// What a window has shown.
 #[derive(Debug, PartialEq)]
 pub(super) struct Demand {
-    /// The cores that reads have taken on all replicas together, in every recent window.
+    /// An estimate of the cores that reads take on all replicas together.
     pub(super) core_count: f64,
     pub(super) has_many_commits: bool,
 }
@@ -104,11 +99,8 @@ impl LoadMeter {
         self.core_count = std::mem::take(&mut self.thread_time).div_duration_f64(elapsed);
         let commit_count =
             version.zip(first_version).map_or(0, |(new, old)| new.saturating_sub(old));
-        self.branch_core_counts.rotate_right(1);
-        self.branch_core_counts[0] =
-            std::mem::take(&mut self.branch_thread_time).div_duration_f64(elapsed);
         Some(Demand {
-            core_count: self.branch_core_counts.into_iter().fold(f64::INFINITY, f64::min),
+            core_count: std::mem::take(&mut self.branch_thread_time).div_duration_f64(elapsed),
             has_many_commits: commit_count as f64
                 >= BUSY_COMMITS_PER_S * elapsed.as_secs_f64().max(1.0),
         })
@@ -139,23 +131,10 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_expensive_first_reads_of_a_replica_require_no_further_replicas() {
-        let (mut meter, mut max_core_count) = (LoadMeter::default(), 0.0_f64);
-        for elapsed_ms in (0..6000).step_by(2) {
-            let evaluation_time = Duration::from_micros(if elapsed_ms < 2000 { 4000 } else { 100 });
-            if let Some(demand) = meter.record_read(evaluation_time, 4, Some(1)) {
-                max_core_count = max_core_count.max(demand.core_count);
-            }
-            advance(Duration::from_millis(2)).await;
-        }
-        assert_eq!(max_core_count, 0.5);
-    }
-
-    #[tokio::test(start_paused = true)]
     async fn the_estimate_of_a_branch_is_independent_of_its_number_of_replicas() {
         for replica_count in [1, 4, 20] {
             let (mut meter, mut demand) = (LoadMeter::default(), None);
-            for _ in 0..=4000 / u32::from(replica_count) {
+            for _ in 0..=2000 / u32::from(replica_count) {
                 let evaluation_time = Duration::from_millis(2) - READ_OVERHEAD;
                 demand = meter.record_read(evaluation_time, replica_count, Some(1)).or(demand);
                 advance(Duration::from_millis(replica_count.into())).await;

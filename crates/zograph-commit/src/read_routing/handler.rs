@@ -102,6 +102,14 @@ impl ReadRouter {
         replica_count.require_count(count.min(max_count));
     }
 
+    /// Widens the set of replicas, of which the sender of a read that must wait used `replica_count`.
+    fn record_saturation(&self, replica_count: usize) {
+        // A replica that is full while its threads are idle waits for the store, as a new one would.
+        let is_computing = self.load.lock().get_core_count() > self.get_target_core_count() / 2.0;
+        let count = if is_computing { replica_count * 2 } else { 0 };
+        self.require_count(count.max(MIN_SATURATED_COUNT));
+    }
+
     async fn run_read(
         self: &Arc<Self>,
         request: &ReadRequest,
@@ -116,7 +124,7 @@ impl ReadRouter {
             ReadClass::LongPoll => &context.read_queues.long_polls,
         };
         if request.class == ReadClass::Normal && queue.count_waiting() > 0 {
-            self.require_count(MIN_SATURATED_COUNT);
+            self.record_saturation(request.replica_count.into());
         }
         let permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
         let start = Instant::now();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use zograph_cluster::{Peer, Priority, WorkContext};
 
 use super::ReadRouter;
@@ -91,14 +91,12 @@ impl ReadRouter {
             |it: &Peer| health.lock().get_health(it, probe_timeout) > Health::Healthy;
         let ranking = self.scope.rank_replicas();
         for index in 0..CONFIRMATION_COUNT {
-            // A late read is awaited. Otherwise the next confirmation would add another to a slow store.
-            let read_in_time = async {
-                let start = Instant::now();
-                self.heads.read_head().await.is_ok() && start.elapsed() <= probe_timeout
-            };
-            let (is_in_time, ()) = futures::join!(read_in_time, sleep(probe_timeout));
+            let (read, ()) = futures::join!(
+                timeout(probe_timeout, self.heads.read_head()),
+                sleep(probe_timeout)
+            );
             let has_alternative = !self.list_replicas().iter().all(|peer| is_suspected(peer));
-            if has_alternative || !is_in_time {
+            if has_alternative || !matches!(read, Ok(Ok(_))) {
                 return;
             }
             if index == CONFIRMATION_COUNT / 2 {

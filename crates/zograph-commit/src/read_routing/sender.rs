@@ -136,8 +136,7 @@ impl ReadRouter {
         route: ReadRoute,
         payload: Bytes,
     ) -> Result<Option<Bytes>> {
-        // Subscribers poll in a closed loop, and one that is refused only asks for a larger page next.
-        if route.class != ReadClass::LongPoll && self.pacer.admit_read().await.is_err() {
+        if self.pacer.admit_read().await.is_err() {
             return self.abandon_read(Some(self.create_overload_error()));
         }
         let (start, mut attempts) = (Instant::now(), Attempts::default());
@@ -170,13 +169,10 @@ impl ReadRouter {
                     None => self.start_loss_confirmation(),
                 }
             }
-            // Thousands of reads may wait for a slow replica, and their timers take its machine's cores.
-            let check_interval = (start.elapsed() / 4).clamp(PROBE_INTERVAL, PROBE_INTERVAL * 5)
-                + self.get_congestion_allowance();
             let (peer, outcome) = tokio::select! {
                 biased;
                 Some(result) = calls.next() => result,
-                () = sleep(check_interval) => {
+                () = sleep(PROBE_INTERVAL + self.get_congestion_allowance()) => {
                     let max_age = (start.elapsed() / 2).min(PROBE_INTERVAL * 3);
                     attempts.pending.iter().for_each(|peer| self.start_probe(peer, max_age));
                     self.heads.check_head_integrity()?;
@@ -275,12 +271,10 @@ impl ReadRouter {
             lease_s,
         };
         let priority =
-            if class == ReadClass::Normal { Priority::Read } else { Priority::Background };
+            if class == ReadClass::Large { Priority::Background } else { Priority::Read };
         let outcome =
             match context.cluster.call::<ForwardRead>(&peer, priority.into(), &request).await {
-                Ok(Some(response)) => {
-                    Ok(self.record_response(&peer, class, response, start.elapsed()))
-                }
+                Ok(Some(response)) => Ok(self.record_response(&peer, response, start.elapsed())),
                 result => {
                     let health = classify_failure(result.err());
                     context.replica_health.lock().record_health(&peer, health);
@@ -293,7 +287,6 @@ impl ReadRouter {
     fn record_response(
         &self,
         peer: &Peer,
-        class: ReadClass,
         response: ReadResponse,
         latency: Duration,
     ) -> ReadOutcome {
@@ -311,9 +304,7 @@ impl ReadRouter {
             true => sender.loaded_process_ids.insert(peer.member().process_id),
             false => sender.loaded_process_ids.remove(&peer.member().process_id),
         };
-        if class != ReadClass::LongPoll
-            && matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES)
-        {
+        if matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES) {
             self.pacer.limit.lock().record_answer(latency.saturating_sub(times.compute_total()));
         }
         outcome

@@ -72,31 +72,20 @@ impl Reader {
         snapshot.get_row(LOG_TREE, &LogEntry::encode_key(version)).await
     }
 
-    /// Returns the version of `latest`, unless a commit after `after_version` has expired.
-    pub(crate) fn check_commits_after(
-        &self,
-        latest: &Published,
-        after_version: u64,
-    ) -> Result<u64> {
-        let version = latest.snapshot.version();
-        if after_version < version.min(latest.snapshot.get_control().bounds.min_version) {
-            return Err(self.create_expired_error(latest, after_version));
-        }
-        Ok(version)
-    }
-
-    /// It reads the head only if this process has no commit after `after_version`.
     pub(crate) async fn fetch_commits(
         self: &Arc<Self>,
         after_version: u64,
         limit: usize,
         spans_checkpoints: bool,
     ) -> Result<Vec<Commit>> {
-        let latest = self.read_state_with(after_version.saturating_add(1)).await?;
-        let latest_version = self.check_commits_after(&latest, after_version)?;
-        let last_version = after_version.saturating_add(limit as u64).min(latest_version);
+        let latest = self.view.read_latest_state().await?;
+        let last_version =
+            after_version.saturating_add(limit as u64).min(latest.snapshot.version());
         if last_version <= after_version {
             return Ok(Vec::new());
+        }
+        if after_version < latest.snapshot.get_control().bounds.min_version {
+            return Err(self.create_expired_error(&latest, after_version));
         }
         let (mut commits, mut byte_count) = (Vec::<Commit>::new(), 0);
         let (mut version, mut key_count) = (after_version + 1, 0);

@@ -146,7 +146,6 @@ mod tests {
     use super::*;
     use crate::format::{Checkpoint, CheckpointRef, Edit, Record, Rewrite};
     use crate::state::Layout;
-    use crate::state::{Meter, ReadSet, Validity};
     use crate::{BranchName, Transaction, WriteVisibility};
 
     const TREE: TreeId = TreeId(100);
@@ -169,14 +168,6 @@ mod tests {
     }
 
     impl History {
-        fn new(seed: u64) -> Self {
-            let runtime = Runtime::seeded(seed);
-            let tables = TableStore::new(Store::in_memory(runtime.clone()), 1 << 20);
-            let namer = FileNamer { owner: BranchName::new("main").unwrap().owner(), sequence: 1 };
-            let (snapshot, expected_rows) = (Snapshot::empty(tables), BTreeMap::new());
-            Self { snapshot, expected_rows, runtime, namer }
-        }
-
         fn generate_index(&self, count: usize) -> usize {
             self.runtime.generate_u64() as usize % count
         }
@@ -291,7 +282,11 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn results_of_any_earlier_checkpoint_change_no_read() {
         for seed in 0..40 {
-            let mut history = History::new(seed);
+            let runtime = Runtime::seeded(seed);
+            let tables = TableStore::new(Store::in_memory(runtime.clone()), 1 << 20);
+            let namer = FileNamer { owner: BranchName::new("main").unwrap().owner(), sequence: 1 };
+            let (snapshot, expected_rows) = (Snapshot::empty(tables), BTreeMap::new());
+            let mut history = History { snapshot, expected_rows, runtime, namer };
             let mut all_reads = Vec::new();
             for _ in 0..80 {
                 match history.generate_index(6) {
@@ -304,68 +299,5 @@ mod tests {
                 }
             }
         }
-    }
-
-    async fn check_read_set(
-        reads: &mut ReadSet,
-        base: &Snapshot,
-        current: &Snapshot,
-    ) -> (Validity, Meter) {
-        reads.sort();
-        let meter = Meter::new(current.tables().memory().clone());
-        meter.start_slice();
-        (reads.check_all_layers(&base.state, current, &meter).await.unwrap(), meter)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_check_of_two_keys_skips_the_changes_between_them() {
-        let (mut history, mut reads) = (History::new(1), ReadSet::default());
-        let base = history.snapshot.clone();
-        let mut transaction = Transaction::new(base.clone());
-        for index in 0..2000 {
-            transaction.write_entry(TREE, format!("key {index}").into(), Some(Bytes::new()), None);
-        }
-        history.snapshot = transaction.into_test_snapshot();
-        let trees = history.snapshot.flush_trees(&history.namer, |_| true).await.unwrap();
-        let checkpoint = Checkpoint { state: history.snapshot.state, trees, ..<_>::default() };
-        let current = Snapshot::from_checkpoint(base.tables().clone(), checkpoint);
-        reads.add_key(TREE, b"a", None);
-        reads.add_key(TREE, b"z", None);
-        let (validity, meter) = check_read_set(&mut reads, &base, &current).await;
-        assert_eq!((validity, meter.is_heavy()), (Validity::Valid, false));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn separate_checks_of_reads_agree_with_a_check_of_their_span() {
-        let mut result_counts = [0; 2];
-        for seed in 0..40 {
-            let mut history = History::new(seed);
-            for _ in 0..10 {
-                let base = history.snapshot.clone();
-                history.take_checkpoint().await;
-                history.take_checkpoint().await;
-                history.merge_runs().await;
-                for (key, range) in list_keys().zip(list_ranges()) {
-                    let mut reads = ReadSet::default();
-                    reads.add_key(
-                        TREE,
-                        &key,
-                        [None, Some(false), Some(true)][history.generate_index(3)],
-                    );
-                    if history.generate_index(3) == 0 {
-                        reads.add_range(TREE, range);
-                    }
-                    let (actual, _) = check_read_set(&mut reads, &base, &history.snapshot).await;
-                    // These keys are never written, and make the reads too many for separate checks.
-                    for index in 0..40 {
-                        reads.add_key(TREE, format!("unused {index}").as_bytes(), None);
-                    }
-                    let (expected, _) = check_read_set(&mut reads, &base, &history.snapshot).await;
-                    assert_eq!(actual, expected, "seed {seed}");
-                    result_counts[usize::from(actual == Validity::Valid)] += 1;
-                }
-            }
-        }
-        assert!(result_counts.iter().all(|&count| count > 100), "{result_counts:?}");
     }
 }

@@ -4,9 +4,8 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use zograph_store::boxed_future;
-use zograph_table::{Cell, KeyRange, ScanOptions, TreeId};
+use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::{Meter, Snapshot};
 use crate::Result;
@@ -14,10 +13,6 @@ use crate::format::{LogState, WRITE_ID_TREE, is_system_tree};
 
 /// Up to this many keys of a tree are looked up. For more, the changes are searched in the keys.
 const MAX_PROBED_KEYS: usize = 256;
-
-/// Up to this many reads of a tree are checked one by one in its runs. Their span may contain every
-/// change since the evaluation, and a check of those would take longer the longer it has waited.
-const MAX_SEPARATE_READ_COUNT: usize = 32;
 
 /// A series of up to this many writes is compared with the reads one by one.
 const MAX_LINEAR_WRITE_COUNT: usize = 8;
@@ -88,13 +83,6 @@ fn get_stamp(tree: TreeId, state: &LogState) -> u64 {
 fn select_tree<T>(items: &[T], tree: TreeId, get_tree: impl Fn(&T) -> TreeId) -> &[T] {
     let items = &items[items.partition_point(|item| get_tree(item) < tree)..];
     &items[..items.partition_point(|item| get_tree(item) == tree)]
-}
-
-impl KeyRead {
-    /// Whether the read at `stamp` has another result in a state where the key has `cell`.
-    fn is_changed(&self, stamp: u64, cell: Option<Cell>) -> bool {
-        cell.is_some_and(|cell| cell.version > stamp && self.existed != Some(cell.value.is_some()))
-    }
 }
 
 impl TreeReads<'_> {
@@ -175,7 +163,9 @@ impl TreeReads<'_> {
             reads.any(|read| {
                 let cell =
                     memtables.clone().find_map(|table| table.get(self.get_key(read), u64::MAX));
-                read.is_changed(stamp, cell)
+                cell.is_some_and(|cell| {
+                    cell.version > stamp && read.existed != Some(cell.value.is_some())
+                })
             })
         } else {
             memtables.flat_map(|memtable| memtable.list_changes_after(stamp)).any(|series| {
@@ -203,38 +193,12 @@ impl TreeReads<'_> {
         if self.tree != WRITE_ID_TREE && current.get_purged_version(self.tree) > stamp {
             return Ok(true);
         }
-        let has_few_reads = self.keys.len() + self.ranges.len() <= MAX_SEPARATE_READ_COUNT;
-        if !has_few_reads || !self.filters.is_empty() {
-            return self.has_change_in_span(self.compute_span(), stamp, current, meter).await;
-        }
-        meter.add_work(self.keys.len());
-        let lookups =
-            Vec::from_iter(self.keys.iter().map(|read| current.get(self.tree, self.get_key(read))));
-        let cells = try_join_all(lookups).await?;
-        if self.keys.iter().zip(cells).any(|(read, cell)| read.is_changed(stamp, cell)) {
-            return Ok(true);
-        }
-        for (_, range) in self.ranges {
-            if self.has_change_in_span(range.clone(), stamp, current, meter).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    async fn has_change_in_span(
-        &self,
-        span: KeyRange,
-        stamp: u64,
-        current: &Snapshot,
-        meter: &Meter,
-    ) -> Result<bool> {
         let options = ScanOptions {
             include_tombstones: true,
             changed_after: Some(stamp),
             ..Default::default()
         };
-        let mut scanner = current.scan(self.tree, span, options);
+        let mut scanner = current.scan(self.tree, self.compute_span(), options);
         loop {
             meter.wait_for_slice().await;
             let visit = scanner.visit_entries(|key, value| {

@@ -441,7 +441,7 @@ fn scip_index_is_charged_only_its_window() {
     result.expect("the index waited although 60 MiB were free").unwrap();
 }
 
-/// A known issue: see `journal/bugs/scip-window-stalls.md`.
+/// A known issue: see `journal/bug-scip-window-stalls.md`.
 #[test]
 #[should_panic(expected = "waited for the memory of other requests")]
 fn scip_index_is_throttled_if_its_window_does_not_fit() {

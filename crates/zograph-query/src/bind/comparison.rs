@@ -1,7 +1,7 @@
 //! What the binder knows about the columns that an expression compares.
 
 use itertools::Itertools;
-use zograph_graph::ScalarType;
+use zograph_graph::{ColumnType, ScalarType};
 
 use super::Binder;
 use crate::catalog::Table;
@@ -36,7 +36,9 @@ impl Binder<'_> {
         let columns =
             self.list_possible_tables(subject).into_iter().flat_map(|table| &table.columns);
         let matches = columns.filter(|column| name.is_none_or(|name| column.name == name));
-        let scalar_types = matches.map(|column| column.column_type.get_scalar_type());
+        let scalar_types = matches.map(|column| match column.column_type {
+            ColumnType::Scalar(scalar) | ColumnType::List(scalar) => scalar,
+        });
         scalar_types.unique().collect()
     }
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use crate::catalog::Catalog;
 use crate::engine::EngineOptions;
 use crate::error::{Reason, Result};
-use crate::limits::{MAX_NESTING, MAX_PIPELINE_OPERATORS};
+use crate::limits::MAX_PIPELINE_OPERATORS;
 use crate::parameters::ParameterUse;
 use crate::parse::Syntax;
 use crate::parse::ast::{self, ClauseKind, Span};
@@ -66,11 +66,9 @@ struct Binder<'a> {
     aggregation: Option<aggregation::Aggregation>,
     /// Every slot that an expression has read, in order: the dependencies of subqueries.
     read_slots: Vec<Slot>,
-    /// The latest call of `rand()` or `randomUUID()`.
+    /// The latest `rand()` call.
     random_call: Option<Expression>,
     expression_depth: usize,
-    /// The queries that enclose the one being bound. A `FOREACH` of several clauses counts twice.
-    query_depth: usize,
     /// The operators of the pipelines that are being bound, nested ones included.
     pipeline_depth: usize,
     has_delete: bool,
@@ -96,7 +94,6 @@ pub(crate) fn bind_plan(
         read_slots: Vec::new(),
         random_call: None,
         expression_depth: 0,
-        query_depth: 0,
         pipeline_depth: 0,
         has_delete: false,
     };
@@ -180,14 +177,7 @@ impl Binder<'_> {
     ) -> Result<Query> {
         let (mut columns, mut branches) = (Vec::new(), Vec::new());
         for branch in &query.branches {
-            if self.query_depth > MAX_NESTING {
-                let message = format!("subqueries are nested more than {MAX_NESTING} deep");
-                return Reason::LimitExceeded.fail_at(branch.span, message);
-            }
-            self.query_depth += 1;
-            let bound = bind_branch(self, &branch.kind);
-            self.query_depth -= 1;
-            let (operators, outputs) = bound?;
+            let (operators, outputs) = bind_branch(self, &branch.kind)?;
             if branches.is_empty() {
                 columns = outputs.iter().map(|(name, _)| name.clone()).collect();
             }
@@ -222,9 +212,7 @@ impl Binder<'_> {
             let is_last = position + 1 == clauses.len();
             let mut is_valid_end = match &clause.kind {
                 ClauseKind::Return(_) => true,
-                ClauseKind::Call(call) => {
-                    position == 0 || (call.yields.is_empty() && !call.yields_all)
-                }
+                ClauseKind::Call(call) => position == 0 || call.yields.is_empty(),
                 _ => is_subquery || clause.is_write(),
             };
             let first_new_position = operators.len();
@@ -292,12 +280,8 @@ impl Binder<'_> {
         span: Span,
         operators: &mut Vec<Operator>,
     ) -> Result<()> {
-        let (pattern, filters) = self.bind_match_pattern(clause)?;
-        let mut steps = plan_pattern(&pattern, self.catalog, &mut self.allocator);
-        for filter in filters {
-            let span = filter.span;
-            self.add_operator(&mut steps, Step::Filter(filter), span);
-        }
+        let pattern = self.bind_pattern(&clause.paths, clause.predicate.as_ref())?;
+        let steps = plan_pattern(&pattern, self.catalog, &mut self.allocator);
         if clause.is_optional {
             self.add_operator(operators, Step::Optional(steps), span);
         } else {

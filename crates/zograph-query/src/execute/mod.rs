@@ -1,7 +1,6 @@
 //! Execution of plans.
 
 mod aggregate;
-mod alternatives;
 mod batch;
 mod changes;
 mod concurrent;
@@ -16,22 +15,18 @@ mod loops;
 mod operation;
 mod pipeline;
 mod prefetch;
-mod procedure;
 mod profile;
 mod properties;
 mod ranges;
 mod reach;
-mod read_order;
 mod read_queue;
 mod regex_match;
 mod result;
 mod scan;
 mod scheduler;
-pub(crate) mod search;
 mod shortest;
 mod sink;
 mod sort;
-mod sorted_scan;
 mod subquery;
 mod traverse;
 mod write;
@@ -46,7 +41,6 @@ use concurrent::{Items, stream_items};
 pub(crate) use job::JobRun;
 use join::JoinTables;
 use parking_lot::Mutex;
-pub use procedure::ProcedureCall;
 use profile::Profiler;
 use read_queue::Ticket;
 pub(crate) use read_queue::{QueueEntry, ReadQueue, TICKET};

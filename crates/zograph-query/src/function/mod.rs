@@ -5,13 +5,12 @@ mod calendar;
 mod collections;
 mod conversions;
 mod math;
-pub(crate) mod strings;
+pub(crate) mod procedure;
+mod strings;
 mod temporal;
-mod vectors;
 
 pub(crate) use collections::IntegerRange;
 pub(crate) use temporal::get_time_field;
-pub(crate) use vectors::convert_vector;
 
 use crate::error::Result;
 use crate::types::{Kinds, Type};
@@ -48,7 +47,6 @@ pub(crate) enum Implementation {
     /// The source (0) or target (1) of a relationship.
     Endpoint(usize),
     Random,
-    RandomUuid,
     NullIf,
 }
 
@@ -111,7 +109,6 @@ pub(crate) fn find_function(name: &str) -> Option<&'static Function> {
         math::FUNCTIONS,
         strings::FUNCTIONS,
         temporal::FUNCTIONS,
-        vectors::FUNCTIONS,
     ];
     groups.into_iter().flatten().find(|function| function.name.eq_ignore_ascii_case(name))
 }

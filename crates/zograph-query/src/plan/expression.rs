@@ -159,7 +159,7 @@ impl Expression {
             matches!(
                 kind,
                 Kind::Strict(Operation::Call(Function {
-                    implementation: Implementation::Random | Implementation::RandomUuid,
+                    implementation: Implementation::Random,
                     ..
                 }))
             )

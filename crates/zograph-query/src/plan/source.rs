@@ -18,7 +18,7 @@ pub(crate) struct Source {
 }
 
 /// Returns whether the output of `step` for an input row is independent of the other input rows.
-pub(crate) fn is_row_wise(step: &Step) -> bool {
+fn is_row_wise(step: &Step) -> bool {
     match step {
         Step::Scan { .. }
         | Step::HashJoin(_)

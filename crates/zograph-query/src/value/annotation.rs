@@ -14,12 +14,10 @@ use itertools::Itertools;
 use serde_json::{Map, Value as Json};
 use zograph_graph::{ColumnType, Value as Stored};
 
-use super::{Domain, Entity, Value, parse_instant};
+use super::{Domain, Entity, Value};
 use crate::error::{Reason, Result};
 
-/// Like a timestamp, and keeps the time zone and the nanoseconds. No result has this annotation.
-const DATE_TIME_TYPE: &str = "datetime";
-/// A value can have this type, and a column cannot.
+/// The name of the one type that a value can have and a column cannot.
 const DURATION_TYPE: &str = "duration";
 
 fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
@@ -67,13 +65,10 @@ impl Value {
             {
                 Domain::Duration.parse_text(Self::from_json(scalar)?.to_str()?)
             }
-            (scalar, Json::String(name)) if name == DATE_TIME_TYPE => {
-                parse_instant(Self::from_json(scalar)?.to_str()?)
-            }
             (scalar, Json::String(name)) => {
-                let converted = name.parse().and_then(|column_type: ColumnType| {
-                    ColumnType::Scalar(column_type.get_scalar_type())
-                        .convert(Stored::from_json(scalar)?)
+                let converted = name.parse().and_then(|column_type| {
+                    let (ColumnType::Scalar(element) | ColumnType::List(element)) = column_type;
+                    ColumnType::Scalar(element).convert(Stored::from_json(scalar)?)
                 });
                 converted.map_or_else(|error| reject_annotation(error.message), Self::from_stored)
             }

@@ -25,10 +25,9 @@ use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::Priority;
 
 use super::frames::{
-    CANCELLATION_BIT, Frame, FrameReader, create_heartbeat, get_permit_count, write_frames,
+    CANCELLATION_BIT, Frame, FrameReader, READ_TIMEOUT, get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, Proofs, answer_upgrade, parse_priority};
-use super::liveness::{Liveness, READ_TIMEOUT, Side, enable_keepalive};
 use crate::repoll::repoll_when_woken;
 use crate::tls::{ChannelBinding, Stream};
 
@@ -115,22 +114,13 @@ impl PeerAcceptor {
         // Holds at most one reply per call, and closes after the last call's reply.
         let (replies, mut queue) = mpsc::unbounded_channel();
         let (calls, call_queue) = futures::channel::mpsc::unbounded();
-        let (running_calls, liveness) = (&RunningCalls::default(), &Liveness::default());
-        let heartbeats = replies.downgrade();
-        let send_heartbeat = || drop(heartbeats.upgrade().map(|it| it.send(create_heartbeat())));
-        let has_calls = || !running_calls.lock().is_empty();
+        let running_calls = &RunningCalls::default();
         let read = async {
-            let read = self.read_calls(FrameReader::new(reader, liveness), calls, running_calls);
+            let read = self.read_calls(FrameReader::new(reader), calls, running_calls);
             self.shutdown.run_until_cancelled(read).await.unwrap_or(Ok(()))
         };
         let transfer = async {
-            let frames =
-                async { tokio::try_join!(read, write_frames(writer, &mut queue, liveness)) };
-            let result = tokio::select! {
-                biased;
-                result = frames => result,
-                error = liveness.monitor_connection(Side::Acceptor, has_calls, send_heartbeat) => Err(error),
-            };
+            let result = tokio::try_join!(read, write_frames(writer, &mut queue));
             running_calls.lock().clear();
             result
         };
@@ -155,7 +145,7 @@ impl PeerAcceptor {
 
     async fn read_calls(
         &self,
-        mut reader: FrameReader<'_, impl AsyncRead + Unpin>,
+        mut reader: FrameReader<impl AsyncRead + Unpin>,
         calls: futures::channel::mpsc::UnboundedSender<Call>,
         running_calls: &RunningCalls,
     ) -> io::Result<()> {
@@ -181,7 +171,6 @@ fn adopt_stream(upgraded: Upgraded) -> io::Result<Join<impl AsyncRead, impl Asyn
     let mut stream = parts.io.into_inner();
     let socket = stream.get_socket_mut();
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    enable_keepalive(socket)?;
     let (reader, writer) = tokio::io::split(stream);
     Ok(tokio::io::join(io::Cursor::new(parts.read_buf).chain(reader), writer))
 }

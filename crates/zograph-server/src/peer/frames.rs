@@ -1,15 +1,19 @@
 //! The framing of a peer connection: a 4-byte payload length, an 8-byte call ID, the payload.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-
-use super::liveness::{Liveness, ReaderState};
+use tokio::time::timeout;
 
 /// The largest payload of a call or a reply.
 pub(super) const MAX_FRAME_BYTES: usize = 256 << 20;
+/// Each side sends a heartbeat after this long without a frame.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+/// A connection that delivers no byte for this long is dead.
+pub(super) const READ_TIMEOUT: Duration = Duration::from_secs(6);
 
 const HEARTBEAT_CALL_ID: u64 = 0;
 /// A frame whose ID has this bit cancels the call with the remaining bits. It has no reply.
@@ -29,11 +33,6 @@ pub(super) struct Frame {
 /// A frame that holds its share of a queue limit, if any, until it is written.
 pub(super) type QueuedFrame = (Frame, Option<OwnedSemaphorePermit>);
 
-/// Returns a frame that only shows that its sender is alive.
-pub(super) fn create_heartbeat() -> QueuedFrame {
-    (Frame { call_id: HEARTBEAT_CALL_ID, payload: Bytes::new() }, None)
-}
-
 /// Returns the number of semaphore permits that a call with `payload` occupies.
 pub(super) fn get_permit_count(payload: &Bytes) -> u32 {
     u32::try_from(payload.len() + CALL_OVERHEAD_BYTES).unwrap_or(u32::MAX)
@@ -50,30 +49,23 @@ pub(super) fn check_payload_length(length: usize) -> io::Result<u32> {
 }
 
 /// Reads frames and skips heartbeats.
-pub(super) struct FrameReader<'a, R> {
+pub(super) struct FrameReader<R> {
     reader: R,
-    liveness: &'a Liveness,
     buffer: BytesMut,
 }
 
-impl<R> Drop for FrameReader<'_, R> {
-    fn drop(&mut self) {
-        self.liveness.lock_state().reader = ReaderState::Stopped;
-    }
-}
-
-impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
-    pub(super) fn new(reader: R, liveness: &'a Liveness) -> Self {
-        Self { reader, liveness, buffer: BytesMut::with_capacity(8 << 10) }
+impl<R: AsyncRead + Unpin> FrameReader<R> {
+    pub(super) fn new(reader: R) -> Self {
+        Self { reader, buffer: BytesMut::with_capacity(8 << 10) }
     }
 
-    /// Returns the next frame. Fails at the end of the stream.
+    /// Returns the next frame. Fails at the end of the stream and after `READ_TIMEOUT`.
     pub(super) async fn read_frame(&mut self) -> io::Result<Frame> {
         loop {
-            self.fill_buffer(HEADER_BYTES, ReaderState::BetweenFrames).await?;
+            self.fill_buffer(HEADER_BYTES).await?;
             let length = check_payload_length(self.buffer.get_u32() as usize)? as usize;
             let call_id = self.buffer.get_u64();
-            self.fill_buffer(length, ReaderState::InsideFrame).await?;
+            self.fill_buffer(length).await?;
             // The receiver may keep slices of a payload, which must not pin the read buffer.
             let payload = if length < BUFFER_BYTES {
                 let payload = Bytes::copy_from_slice(&self.buffer[..length]);
@@ -90,14 +82,12 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
         }
     }
 
-    async fn fill_buffer(&mut self, length: usize, state: ReaderState) -> io::Result<()> {
+    async fn fill_buffer(&mut self, length: usize) -> io::Result<()> {
         while self.buffer.len() < length {
             self.buffer.reserve((length - self.buffer.len()).max(8 << 10));
-            self.liveness.lock_state().reader = state;
-            if self.reader.read_buf(&mut self.buffer).await? == 0 {
+            if timeout(READ_TIMEOUT, self.reader.read_buf(&mut self.buffer)).await?? == 0 {
                 return Err(io::Error::other("the peer closed the connection"));
             }
-            self.liveness.lock_state().record_read();
         }
         Ok(())
     }
@@ -107,12 +97,14 @@ impl<'a, R: AsyncRead + Unpin> FrameReader<'a, R> {
 pub(super) async fn write_frames(
     mut writer: impl AsyncWrite + Unpin,
     queue: &mut mpsc::UnboundedReceiver<QueuedFrame>,
-    liveness: &Liveness,
 ) -> io::Result<()> {
     let mut buffer = Vec::new();
-    while let Some(first) = queue.recv().await {
-        liveness.lock_state().record_write_start();
-        let mut next = Some(first);
+    loop {
+        let mut next = match timeout(HEARTBEAT_INTERVAL, queue.recv()).await {
+            Ok(None) => return writer.shutdown().await,
+            Ok(queued) => queued,
+            Err(_) => Some((Frame { call_id: HEARTBEAT_CALL_ID, payload: Bytes::new() }, None)),
+        };
         while let Some((frame, _permit)) = next {
             buffer.put_u32(check_payload_length(frame.payload.len())?);
             buffer.put_u64(frame.call_id);
@@ -127,8 +119,6 @@ pub(super) async fn write_frames(
         }
         writer.write_all(&buffer).await?;
         writer.flush().await?;
-        liveness.lock_state().record_write_end();
         buffer.clear();
     }
-    writer.shutdown().await
 }

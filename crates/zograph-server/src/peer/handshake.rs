@@ -25,7 +25,6 @@ use tokio::time::timeout;
 use zograph_cluster::{Cluster, Lane, PEER_PROTOCOL, WeakCluster};
 use zograph_store::{Priority, Store};
 
-use super::liveness::enable_keepalive;
 use super::store_proof::StoreProof;
 use crate::access::{read_optional_object, update_object};
 use crate::tls::{self, ChannelBinding, Stream};
@@ -220,7 +219,6 @@ pub(super) async fn connect_to_peer(
     let authority = tls_authority.unwrap_or(address);
     let socket = TcpStream::connect(authority).await?;
     socket.set_nodelay(true)?;
-    enable_keepalive(&socket)?;
     let (stream, binding): (Box<dyn Stream>, _) = match tls_authority {
         Some(_) => tls::connect_to_peer(socket).await?,
         None => (Box::new(socket), ChannelBinding::default()),

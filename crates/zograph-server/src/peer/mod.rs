@@ -6,7 +6,6 @@
 mod acceptor;
 mod frames;
 mod handshake;
-mod liveness;
 mod store_proof;
 #[cfg(test)]
 mod tests;

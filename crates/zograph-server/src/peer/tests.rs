@@ -16,7 +16,6 @@ use zograph_commit::{Lane, Transport, TransportError};
 use zograph_store::{Runtime, Store};
 
 use super::frames::{Frame, FrameReader, write_frames};
-use super::liveness::{Liveness, READ_TIMEOUT};
 use super::{PeerAcceptor, PeerSecret, PeerTransport};
 use crate::commit_pool::CommitPool;
 use crate::http::connection::Frontend;
@@ -54,8 +53,7 @@ impl Peer {
         let (listener, address) = bind_listener().await;
         let (peers, (connections, shutdown)) = (Some(acceptor.clone()), Default::default());
         let frontend = Arc::new(Frontend { service, peers, tls, connections, shutdown });
-        let task =
-            tokio::spawn(async move { frontend.accept_connections(listener, None, 8).await });
+        let task = tokio::spawn(async move { frontend.accept_connections(listener, 8).await });
         Self { address, acceptor, store, _listener: AbortOnDropHandle::new(task) }
     }
 
@@ -250,7 +248,7 @@ async fn silent_connection_fails_and_the_next_call_reconnects() {
     let start = tokio::time::Instant::now();
     let result = transport.call(&relay_address, "b".into()).await;
     assert_eq!(result, Err(TransportError::Failed));
-    assert!(start.elapsed() < READ_TIMEOUT + Duration::from_secs(1));
+    assert!(start.elapsed() < super::frames::READ_TIMEOUT + Duration::from_secs(1));
     tokio::time::resume();
     relay_call().await;
 }
@@ -271,7 +269,7 @@ async fn call_longer_than_the_read_timeout_is_answered_during_shutdown() {
     let peer = Peer::start(None, move |request| {
         started_sender.send(()).unwrap();
         async {
-            tokio::time::sleep(READ_TIMEOUT + Duration::from_secs(1)).await;
+            tokio::time::sleep(super::frames::READ_TIMEOUT + Duration::from_secs(1)).await;
             request
         }
     })
@@ -331,36 +329,34 @@ proptest! {
         }
         drop(sender);
         let (writer, reader) = tokio::io::duplex(segment_bytes);
-        let liveness = Liveness::default();
         let read_all = async {
-            let (mut reader, mut frames) = (FrameReader::new(reader, &liveness), Vec::new());
+            let (mut reader, mut frames) = (FrameReader::new(reader), Vec::new());
             while let Ok(frame) = reader.read_frame().await {
                 frames.push((frame.call_id, frame.payload));
             }
             frames
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        let (_, frames) = runtime.block_on(async { tokio::join!(write_frames(writer, &mut queue, &liveness), read_all) });
+        let (_, frames) = runtime.block_on(async { tokio::join!(write_frames(writer, &mut queue), read_all) });
         prop_assert!(frames == (1..).zip(payloads).collect::<Vec<_>>());
     }
 }
 
 #[tokio::test]
 async fn oversized_length_is_an_error() {
-    let liveness = Liveness::default();
-    let error = FrameReader::new(&[0xff; 12][..], &liveness).read_frame().await.err().unwrap();
+    let error = FrameReader::new(&[0xff; 12][..]).read_frame().await.err().unwrap();
     assert!(error.to_string().contains("exceeds the limit"), "{error}");
 }
 
 #[tokio::test]
 async fn every_damaged_or_truncated_stream_ends_in_an_error() {
     let frame = [&3u32.to_be_bytes()[..], &1u64.to_be_bytes(), b"abc"].concat();
-    let (stream, liveness) = (frame.repeat(3), Liveness::default());
+    let stream = frame.repeat(3);
     for bit in 0..stream.len() * 8 {
         let mut damaged = stream.clone();
         damaged[bit / 8] ^= 1 << (bit % 8);
         for input in [&damaged[..], &stream[..bit / 8]] {
-            let (mut reader, mut payload_bytes) = (FrameReader::new(input, &liveness), 0);
+            let (mut reader, mut payload_bytes) = (FrameReader::new(input), 0);
             while let Ok(frame) = reader.read_frame().await {
                 payload_bytes += frame.payload.len() + 12;
                 assert!(payload_bytes <= input.len(), "bit {bit}");

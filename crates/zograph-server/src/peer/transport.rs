@@ -16,10 +16,9 @@ use zograph_commit::{Lane, Transport, TransportError};
 
 use super::frames::{
     CANCELLATION_BIT, Frame, FrameReader, MAX_FRAME_BYTES, QueuedFrame, check_payload_length,
-    create_heartbeat, get_permit_count, write_frames,
+    get_permit_count, write_frames,
 };
 use super::handshake::{PeerSecret, StoreClaim, connect_to_peer, create_other_store_error};
-use super::liveness::{Liveness, Side};
 use crate::repoll::repoll_when_woken;
 
 /// The time limit for name resolution, TCP, TLS and the upgrade together.
@@ -134,14 +133,9 @@ impl ConnectionTask {
         let peer = self.route.address.as_str();
         let stream = self.open_stream().await?;
         let (reader, writer) = tokio::io::split(stream);
-        let liveness = Liveness::default();
-        let has_calls = || !self.connection.calls.lock().pending.is_empty();
-        let send_heartbeat = || drop(self.connection.queue.send(create_heartbeat()));
         let result = tokio::select! {
-            biased;
-            result = self.deliver_replies(FrameReader::new(reader, &liveness)) => result,
-            result = write_frames(writer, queue, &liveness) => result,
-            error = liveness.monitor_connection(Side::Caller, has_calls, send_heartbeat) => Err(error),
+            result = self.deliver_replies(FrameReader::new(reader)) => result,
+            result = write_frames(writer, queue) => result,
             () = self.unregister_when_idle() => Ok(()),
         };
         result.map_err(|error| {
@@ -203,7 +197,7 @@ impl ConnectionTask {
 
     async fn deliver_replies(
         &self,
-        mut reader: FrameReader<'_, impl tokio::io::AsyncRead + Unpin>,
+        mut reader: FrameReader<impl tokio::io::AsyncRead + Unpin>,
     ) -> io::Result<()> {
         loop {
             let frame = reader.read_frame().await?;

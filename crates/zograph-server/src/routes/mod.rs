@@ -3,7 +3,6 @@
 //! Handlers declare only their successful response: the errors are added to every operation.
 
 mod branches;
-mod control;
 mod graph;
 mod load;
 mod maintenance;
@@ -32,7 +31,6 @@ pub(crate) fn build_router() -> OpenApiRouter {
         .merge(load::build_router())
         .merge(branches::build_router())
         .merge(maintenance::build_router())
-        .merge(control::build_router())
         .merge(tokens::build_router())
         .merge(operations::build_router())
 }

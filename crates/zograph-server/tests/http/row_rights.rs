@@ -113,13 +113,3 @@ async fn token_cannot_reach_the_uploads_of_another_client() {
     assert_eq!(send_deletion(&service, path, &secret).await, 204);
     assert_eq!(database.list_uploaded_parts(&upload).await.unwrap().part_ids, [part.part_id]);
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "write_id_fenced")]
-async fn a_token_with_row_rights_cannot_block_the_write_id_of_another_client() {
-    let (service, secret) = open_service().await;
-    call_service(&service, "/v1/write-status", json!({"write_id": "index-42"}), Some(&secret))
-        .await;
-    let write = json!({"write_id": "index-42", "query": "CREATE (:File {path: 'a'})"});
-    call_service(&service, "/v1/query", write, None).await.into_success();
-}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::RequestKind::{Commit, FeedPage, Fork, LargeCommit, Lookup, Scan};
+use super::RequestKind::{Commit, Fork, LargeCommit, Lookup, Scan};
 use super::{Event, Failure, Limit, Period, RequestKind, Scenario, Selection, Stream};
 use crate::environment::Hardware;
 
@@ -66,8 +66,6 @@ pub enum ScenarioName {
     SlowLink,
     /// Answers of 8 MB beside commits. The control has lookups instead
     LargeAnswers,
-    /// 100 subscribers each read five pages of the feed a second, on shared cores. The control has one
-    FeedSubscribers,
     /// 1,500 forks arrive at once. In the control, 10 a second do
     SimultaneousForks,
     /// Twice the ceiling, with resends and a failover. The control has a fifth of the ceiling
@@ -91,7 +89,6 @@ impl ScenarioName {
             Self::ColdCaches => create_cold_caches(is_control),
             Self::SlowLink => create_slow_link(is_control),
             Self::LargeAnswers => create_large_answers(is_control),
-            Self::FeedSubscribers => create_feed_subscribers(is_control),
             Self::SimultaneousForks => create_simultaneous_forks(is_control),
             Self::TwofoldOverload | Self::TenfoldOverload if is_control => create_overload(0.2),
             Self::TwofoldOverload => create_overload(2.0),
@@ -320,18 +317,6 @@ fn create_large_answers(is_control: bool) -> Scenario {
     scenario.streams.push(Stream::new(Lookup, 200, 0.0..end_s));
     scenario.limits.push(limit_latency(Lookup, FAULT_S..end_s, 99, 300));
     scenario
-}
-
-fn create_feed_subscribers(is_control: bool) -> Scenario {
-    let (start_s, end_s) = (6.0, 10.0);
-    let streams = vec![
-        Stream::new(Commit, 250, 0.0..end_s),
-        Stream::new(Lookup, 300, 0.0..end_s),
-        Stream::new(FeedPage, if is_control { 5 } else { 500 }, start_s..end_s),
-    ];
-    let mut limits = limit_commits_and_lookups(start_s..end_s, 99, 300);
-    limits.push(limit_latency(FeedPage, start_s + 1.0..end_s, 99, 500));
-    Scenario { streams, limits, ..create_crowded_cluster(8, 4) }
 }
 
 fn create_simultaneous_forks(is_control: bool) -> Scenario {

@@ -34,8 +34,6 @@ pub enum RequestKind {
     Lookup,
     /// Reads 8 MB.
     Scan,
-    /// Reads the change feed from 50 versions before the latest acknowledged commit.
-    FeedPage,
     /// Creates a branch from `main`.
     Fork,
 }
@@ -69,8 +67,7 @@ pub(super) struct Clients {
 impl Stream {
     /// Its clients wait 5 s for a response. They retry refused writes, but not refused reads.
     pub fn new(kind: RequestKind, requests_per_s: impl Into<f64>, period: Period) -> Self {
-        let retries_refusals =
-            !matches!(kind, RequestKind::Lookup | RequestKind::Scan | RequestKind::FeedPage);
+        let retries_refusals = !matches!(kind, RequestKind::Lookup | RequestKind::Scan);
         let (requests_per_s, resend_delay) = (requests_per_s.into(), Duration::from_secs(5));
         Self { kind, requests_per_s, period, is_periodic: false, resend_delay, retries_refusals }
     }
@@ -127,11 +124,6 @@ impl Clients {
                 graph.check_lookup(&lookup, &send(lookup.format_request()).await?)?;
             }
             RequestKind::Scan => graph.check_scan(&send(Graph::format_scan()).await?),
-            RequestKind::FeedPage => {
-                let versions = graph.choose_feed_versions();
-                let body = json!({"after_version": versions.start, "limit": 10_000});
-                graph.check_feed_page(versions, &send(body.to_string()).await?)?;
-            }
             RequestKind::Fork => {
                 let body = json!({"branch": format!("fork-{id}"), "write_id": "fork"});
                 graph.check_fork(&parse_json(&send(body.to_string()).await?)?);

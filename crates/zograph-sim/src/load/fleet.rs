@@ -9,8 +9,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
-use zograph::branches::ChangesRequest;
-use zograph::{Database, Error, ErrorCode, MAIN_BRANCH, Result, RoutedRead};
+use zograph::{Database, Error, ErrorCode, MAIN_BRANCH, Result};
 
 use super::RequestKind;
 use super::graph::parse_json;
@@ -143,7 +142,7 @@ async fn handle_request(
     kind: RequestKind,
     body: Bytes,
 ) -> Result<Bytes> {
-    use RequestKind::{Commit, FeedPage, Fork, LargeCommit, Lookup, Scan};
+    use RequestKind::{Commit, Fork, LargeCommit, Lookup, Scan};
     // Like `POST /v1/commit`, this refuses an overload before it parses the body.
     if matches!(kind, Commit | LargeCommit) && database.node().is_shedding_writes() {
         let branch = database.node().get_branch(MAIN_BRANCH)?;
@@ -155,7 +154,6 @@ async fn handle_request(
             encode_response(Box::pin(database.commit(parse_json(&body)?)).await?)
         }
         Lookup | Scan => Box::pin(database.read_json(parse_json(&body)?)).await,
-        FeedPage => Box::pin(parse_json::<ChangesRequest>(&body)?.route_read(&database)).await,
         Fork => encode_response(Box::pin(database.create_branch(parse_json(&body)?)).await?),
     }
 }

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Cursor;
-use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -23,9 +22,6 @@ pub(super) const DATA_SCALE: u64 = 16;
 const INITIAL_VERSION: u64 = 3;
 
 const READ_ITEM_COUNT: usize = 4;
-
-/// A subscriber gets about this many commits in each page.
-const FEED_COMMIT_COUNT: u64 = 50;
 
 /// The answer to a scan has about 8 MB.
 const SCAN_ROW_COUNT: u64 = 60_000;
@@ -55,12 +51,6 @@ pub(super) struct Lookup {
 struct Answer {
     version: u64,
     results: Vec<Page>,
-}
-
-#[derive(Deserialize)]
-struct FeedCommit {
-    version: u64,
-    write_id: String,
 }
 
 #[derive(Deserialize)]
@@ -183,32 +173,6 @@ impl Graph {
             let message = format!("the commits {id} and {other_id} both have version {version}");
             self.simulator.report_violation(message);
         }
-    }
-
-    /// Returns the version after which a page of the feed starts, and the latest acknowledged one.
-    pub(super) fn choose_feed_versions(&self) -> Range<u64> {
-        let version = self.event_ids.lock().last_key_value().map_or(INITIAL_VERSION, |it| *it.0);
-        version.saturating_sub(FEED_COMMIT_COUNT).max(INITIAL_VERSION)..version
-    }
-
-    /// Checks only the list of commits, because parsing the rows would take most of the run's time.
-    pub(super) fn check_feed_page(&self, versions: Range<u64>, response: &[u8]) -> Result<()> {
-        let text = String::from_utf8_lossy(response);
-        let suffix = text.rsplit_once(r#""commits":"#).unwrap_or_default().1;
-        let list = suffix.rsplit_once(r#","next_cursor""#).unwrap_or_default().0;
-        let (commits, event_ids): (Vec<FeedCommit>, _) =
-            (parse_json(list.as_bytes())?, self.event_ids.lock());
-        let is_expected = |(commit, version): (&FeedCommit, u64)| {
-            commit.version == version
-                && event_ids.get(&version).is_none_or(|&id| commit.write_id == format_text(id, 1))
-        };
-        if commits.is_empty() && !versions.is_empty()
-            || !commits.iter().zip(versions.start + 1..).all(is_expected)
-        {
-            let message = format!("the feed after version {} has {list}", versions.start);
-            self.simulator.report_violation(message);
-        }
-        Ok(())
     }
 
     /// A resent fork must not create its branch twice.

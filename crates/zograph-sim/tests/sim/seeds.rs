@@ -33,7 +33,6 @@ fn every_promise_holds_and_every_rare_path_runs() {
         Counter::MissingFileRetries,
         Counter::Resignations,
         Counter::RefusedReads,
-        Counter::JobsContinued,
     ];
     let counters = Counter::ALL.iter().filter(|counter| !scripted.contains(counter));
     let counters = counters.map(|counter| format!("counter/{}", counter.get_name()));
@@ -138,38 +137,4 @@ fn a_seed_reproduces_its_run_on_another_thread() {
         assert_eq!(reports[seed], other, "seed {seed}");
     }
     assert!(reports.windows(2).all(|pair| pair[0].schedule_hash != pair[1].schedule_hash));
-}
-
-fn assert_seed_passes(seed: u64) {
-    assert_eq!(run_seeds(seed..seed + 1, Flat, 1, |_, _| {}).failures, BTreeMap::new());
-}
-
-#[test]
-#[should_panic(expected = "a new commit has `rows_expired`")]
-fn a_write_that_is_not_replayed_returns_its_rows() {
-    assert_seed_passes(5_077_567);
-}
-
-#[test]
-#[should_panic(expected = "are unreachable")]
-fn a_collection_leaves_no_final_intent() {
-    assert_seed_passes(5_021_897);
-}
-
-#[test]
-#[should_panic(expected = "never ends")]
-fn every_call_and_job_ends() {
-    assert_seed_passes(5_022_477);
-}
-
-#[test]
-#[should_panic(expected = "still send requests")]
-fn idle_servers_stop_sending_requests() {
-    assert_seed_passes(5_024_005);
-}
-
-#[test]
-#[should_panic(expected = "justifies the refusal")]
-fn a_load_is_refused_only_for_a_changed_definition() {
-    assert_seed_passes(5_068_104);
 }

@@ -19,7 +19,6 @@ use object_store::client::{
 use tokio::runtime;
 use tokio::time::Instant;
 
-use super::abandoned::drain_if_dropped;
 use super::resolver::ShufflingResolver;
 use super::xml::{
     SUCCESSFUL_DELETION, find_element, is_complete_deletion, is_complete_listing,
@@ -178,10 +177,6 @@ impl HttpService for SingleRequestClient {
         let request_start = Instant::now();
         let response = match request.body().content_length() > UPLOAD_PART_BYTES {
             true => upload_in_parts(self.select_pool(), request).await?,
-            false if request.method() == reqwest::Method::GET => {
-                let client = self.select_pool().clone();
-                drain_if_dropped(async move { client.call(request).await }).await?
-            }
             false => self.select_pool().call(request).await?,
         };
         if is_store_request && let Some(response_ms) = parse_response_time(&response) {

@@ -1,6 +1,5 @@
 //! The backend for S3 and compatible stores.
 
-mod abandoned;
 mod configuration;
 mod container;
 mod credential_source;

@@ -11,7 +11,7 @@ use zograph_store::{
     Backend, ETag, Runtime, S3Backend, Store, StoreError, StoreOptions, SwapOutcome, Task,
 };
 
-/// Returns `AWS_*` variables with the dummy keys that `scripts/with-s3-server` configures.
+/// Returns `AWS_*` variables with the dummy keys that `scripts/with-minio` configures.
 pub(crate) fn create_variables(endpoint: &str) -> Vec<(String, String)> {
     let variables = [
         ("AWS_ENDPOINT_URL", endpoint),

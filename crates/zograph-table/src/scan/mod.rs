@@ -5,7 +5,6 @@ mod cursor;
 mod empty_ranges;
 mod listing;
 mod merger;
-mod tail;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;

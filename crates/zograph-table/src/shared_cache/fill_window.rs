@@ -1,4 +1,4 @@
-//! Limits the gets and the whole chunks that a group loads at once, without any message between its members.
+//! Limits the whole chunks that a group loads at once, without any message between its members.
 //!
 //! A chunk has fifty times the bytes of the block that a miss needs. Without a limit, hundreds of
 //! empty caches saturate the path to the store, which commits need too.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 /// The loads that a group has in flight on average. At 35 ms each, that is 1.9 GB/s.
@@ -14,28 +14,6 @@ const GROUP_LOAD_COUNT: usize = 64;
 const MEMBER_LOAD_COUNT: usize = 8;
 /// Keeps one stalled load from stopping the next ones for long.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(2);
-
-/// The gets for other members that a group has in flight. At 25 ms each, that is 80,000 a second. More
-/// would only queue in the store, and each takes a connection.
-const GROUP_GET_COUNT: usize = 2048;
-const MIN_MEMBER_GET_COUNT: usize = 4;
-
-/// One member's part of [`GROUP_GET_COUNT`].
-pub(super) struct GetWindow(Semaphore);
-
-impl Default for GetWindow {
-    fn default() -> Self {
-        Self(Semaphore::new(GROUP_GET_COUNT))
-    }
-}
-
-impl GetWindow {
-    /// Waits until a get may start in a group of `member_count`.
-    pub(super) async fn acquire_permit(&self, member_count: usize) -> Option<SemaphorePermit<'_>> {
-        let permit_count = member_count.clamp(1, GROUP_GET_COUNT / MIN_MEMBER_GET_COUNT);
-        self.0.acquire_many(permit_count as u32).await.ok()
-    }
-}
 
 /// One member's part of the limit. In a large group that is less than one load, so the member
 /// idles after each for a multiple of its duration. A slower store thus gets fewer.
@@ -76,19 +54,9 @@ impl FillPermit {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use zograph_store::Runtime;
 
     use super::*;
-
-    #[test]
-    fn the_gets_in_flight_are_divided_among_the_members() {
-        for (member_count, expected_count) in [(2, 1024), (16, 128), (400, 5), (512, 4)] {
-            let window = GetWindow::default();
-            let acquire_permit = || window.acquire_permit(member_count).now_or_never().flatten();
-            assert_eq!(Vec::from_iter(std::iter::from_fn(acquire_permit)).len(), expected_count);
-        }
-    }
 
     #[tokio::test(start_paused = true)]
     async fn the_loads_in_flight_do_not_grow_with_the_group() {

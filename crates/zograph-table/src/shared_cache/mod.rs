@@ -24,7 +24,7 @@ use zograph_cluster::{CacheGroup, Cluster, Priority, Service};
 
 pub(crate) use self::chunk::Chunk;
 use self::excerpt::{LookupKeys, QueuedLookups};
-use self::fill_window::{FillWindow, GetWindow};
+use self::fill_window::FillWindow;
 use self::frequency::FrequencyTable;
 use self::owner::{HitBalance, LoadProgress, ReadExtent};
 use self::transfer::{INITIAL_HANDOVER_CREDIT, ReadChunk, StoreChunk};
@@ -62,7 +62,6 @@ pub(crate) struct SharedCacheState {
     /// The recent misses of the chunks that this process owns.
     chunk_misses: FrequencyTable,
     fill_window: FillWindow,
-    get_window: GetWindow,
     hit_balance: HitBalance,
     load_progress: Mutex<LoadProgress>,
     queued_lookups: QueuedLookups,
@@ -98,7 +97,6 @@ impl TableStore {
                 extent_misses: FrequencyTable::new(capacity_bytes, block_bytes as u64),
                 chunk_misses: FrequencyTable::new(capacity_bytes, chunk_bytes),
                 fill_window: FillWindow::default(),
-                get_window: GetWindow::default(),
                 hit_balance: HitBalance::default(),
                 load_progress: Mutex::default(),
                 queued_lookups: QueuedLookups::default(),

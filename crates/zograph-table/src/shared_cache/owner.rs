@@ -188,10 +188,7 @@ impl SharedCache {
         if is_owned_chunk && let Some(bytes) = self.read_from_previous_owner(loaded).await {
             return Ok(bytes);
         }
-        let read_store = async {
-            let _permit = self.state.get_window.acquire_permit(self.group.count_members()).await;
-            self.tables.read_from_store(loaded).await
-        };
+        let read_store = self.tables.read_from_store(loaded);
         let slice = match loaded == Chunk::from_extents(loaded.file, &extents) {
             true => {
                 self.tables.read_through_disk(loaded.file, &extents, read_store.boxed()).await?

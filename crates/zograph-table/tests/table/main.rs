@@ -4,7 +4,6 @@
 mod damage;
 mod disk_cache;
 mod fixture;
-mod fragment_view;
 mod memory;
 mod memory_budget;
 mod memtable;

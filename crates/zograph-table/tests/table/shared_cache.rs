@@ -58,15 +58,7 @@ impl Fleet {
         let cluster = self.network.create_cluster(self.fixture.store.clone(), &address);
         tables.share_cache(&cluster);
         cluster
-            .join(Member {
-                address,
-                process_id: 1,
-                zone: None,
-                release,
-                protocol,
-                cache_bytes: 1,
-                bolt_address: None,
-            })
+            .join(Member { address, process_id: 1, zone: None, release, protocol, cache_bytes: 1 })
             .await;
         self.servers.push(Server { tables, cluster });
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use zograph_commit::{Branch, Commit, Error, ErrorCode, Result, Snapshot};
+use zograph_commit::{Commit, Error, ErrorCode, Result, Snapshot};
 use zograph_graph::{Direction, run_concurrently};
 use zograph_store::{Phase, boxed_future, wait_in_phase};
 use zograph_table::{TreeId, count_batch_rows};
@@ -14,8 +14,6 @@ use super::{
     ChangesRequest, ChangesResponse, FeedCommit,
     candidates::KeyScanner,
     diff::{DiffPosition, DiffReader, PageBudget, StatePair, estimate_read_length},
-    feed_cache::{EncodedCommit, EncodingGuard, FeedCache, FeedName},
-    feed_page::{FeedPage, encode_elements},
     state::State,
     working_set::MAX_DIFF_BYTES,
 };
@@ -62,56 +60,6 @@ impl FeedPosition {
     }
 }
 
-/// The reader of one page, which ends at `last_version` at the latest.
-struct Subscriber<'a> {
-    branch: &'a Branch,
-    cache: &'a FeedCache,
-    feed: &'a FeedName,
-    last_version: u64,
-}
-
-impl Subscriber<'_> {
-    /// Appends the commits after `position` that other subscribers have encoded, or are encoding.
-    /// Returns the number of commits that the caller reads from the log, and the guard for them.
-    ///
-    /// Only whole commits are cached, so pages end between commits wherever that leads to the cache.
-    async fn copy_cached_commits(
-        &self,
-        position: &mut FeedPosition,
-        budget: &mut PageBudget,
-        page: &mut FeedPage,
-    ) -> Result<(usize, Option<EncodingGuard>)> {
-        let mut awaited_version = None;
-        while position.version < self.last_version {
-            let (version, count) = (position.version + 1, self.last_version - position.version);
-            if position.partial.is_some() {
-                let is_next_cached = self
-                    .cache
-                    .find_commit(&(version.saturating_add(1), self.feed.clone()))
-                    .is_some();
-                return Ok((if is_next_cached { 1 } else { count as usize }, None));
-            }
-            let key = (version, self.feed.clone());
-            if let Some((id, commit)) = self.cache.find_commit(&key)
-                && self.branch.find_commit_id(version).await? == Some(id)
-            {
-                if !budget.try_charge(commit.cost)? {
-                    return Ok((usize::from(page.commits.is_empty()), None));
-                }
-                page.append_commit(commit);
-                position.version = version;
-                budget.yield_if_due(1).await;
-            } else if awaited_version.replace(version) == Some(version) {
-                // A commit that exceeds a page is never cached, and its readers must not take turns.
-                return Ok((count as usize, None));
-            } else if let Some(guard) = self.cache.acquire_encoding_guard(key).await {
-                return Ok((count as usize, Some(guard)));
-            }
-        }
-        Ok((0, None))
-    }
-}
-
 /// Returns whether the log has all changes of `commit` as rows.
 fn is_logged(commit: &Commit) -> bool {
     commit.liveness.is_none() && commit.bulk_edits.is_empty()
@@ -134,22 +82,25 @@ fn count_written_keys(commit: &Commit) -> usize {
 impl ChangesRequest {
     /// Concatenates the pages of `read_page` until one has a change that passes the filter, the
     /// response is full, or `wait_s` has passed. `read_page` may wait for less than its `wait_s`.
-    pub(crate) async fn poll_until_change<F: Future<Output = Result<FeedPage>>>(
+    pub(crate) async fn poll_until_change<F: Future<Output = Result<ChangesResponse>>>(
         mut self,
         read_page: impl Fn(Self) -> F,
-    ) -> Result<FeedPage> {
+    ) -> Result<ChangesResponse> {
         let deadline = Instant::now() + Duration::from_secs(self.wait_s.min(MAX_WAIT_S));
         let limit = resolve_page_length(self.limit, DEFAULT_ROW_PAGE_LENGTH)?.min(MAX_COMMIT_COUNT);
         let (mut commits, mut byte_count) = (Vec::new(), 0);
         loop {
             self.wait_s = (deadline - Instant::now()).as_secs_f64().ceil() as u64;
             let mut page = read_page(self.clone()).await?;
-            byte_count += page.commits.iter().map(Bytes::len).sum::<usize>();
+            let has_change =
+                !page.changes.is_empty() || page.commits.iter().any(|it| self.matches_commit(it));
+            if !has_change {
+                byte_count += serde_json::to_vec(&page.commits).map_or(0, |json| json.len());
+            }
             commits.append(&mut page.commits);
             let is_full = commits.len() >= limit || byte_count >= MAX_UNMATCHED_COMMIT_BYTES;
-            if page.has_match || is_full || Instant::now() >= deadline {
-                page.commits = commits;
-                return Ok(page);
+            if has_change || is_full || Instant::now() >= deadline {
+                return Ok(ChangesResponse { commits, ..page });
             }
             self.cursor = Some(page.next_cursor);
             if !commits.is_empty() {
@@ -172,14 +123,6 @@ impl Database {
     /// `table` for one that changes that table.
     #[boxed_future]
     pub async fn get_changes(&self, request: ChangesRequest) -> Result<ChangesResponse> {
-        let json = self.poll_feed(request).await?.encode_json()?;
-        serde_json::from_slice(&json).map_err(|error| {
-            Error::new(ErrorCode::Internal, format!("cannot decode a page of the feed: {error}"))
-        })
-    }
-
-    #[boxed_future]
-    pub(crate) async fn poll_feed(&self, request: ChangesRequest) -> Result<FeedPage> {
         let read_page = |request| async move {
             let read = || self.run_with_working_set(MAX_DIFF_BYTES, self.read_feed_page(&request));
             self.node().retry_read(read).await
@@ -187,7 +130,7 @@ impl Database {
         request.poll_until_change(read_page).await
     }
 
-    async fn read_feed_page(&self, request: &ChangesRequest) -> Result<FeedPage> {
+    async fn read_feed_page(&self, request: &ChangesRequest) -> Result<ChangesResponse> {
         let limit = resolve_page_length(request.limit, DEFAULT_ROW_PAGE_LENGTH)?;
         let budget = &mut PageBudget::new(limit);
         let deadline = Instant::now() + Duration::from_secs(request.wait_s.min(MAX_WAIT_S));
@@ -212,30 +155,22 @@ impl Database {
                 format!("branch {:?} was deleted at version {}", request.branch, position.version);
             return Err(Error::new(ErrorCode::NotFound, message));
         }
-        let latest_version = loop {
-            let version = branch.read_last_version(position.version).await?;
-            if version > position.version || Instant::now() >= deadline {
-                break version;
+        let mut commits = loop {
+            let (version, count) = (position.version, limit.min(MAX_COMMIT_COUNT));
+            // A first page waits for one segment only; its reader may need no more.
+            let commits = match request.cursor {
+                None => branch.read_commits(version, count).await?,
+                Some(_) => branch.read_commits_across_checkpoints(version, count).await?,
+            };
+            if !commits.is_empty() || Instant::now() >= deadline {
+                break commits;
             }
             wait_in_phase(Phase::Idle, pin!(sleep(POLL_INTERVAL))).await;
         };
-        let max_count = limit.min(MAX_COMMIT_COUNT);
-        let last_version = latest_version.min(position.version.saturating_add(max_count as u64));
-        let feed = FeedName::new((request.branch.clone(), request.table.clone()));
-        let (cache, mut page) = (FeedCache::get_shared(self.node().tables()), FeedPage::default());
-        let subscriber = Subscriber { branch: &branch, cache: &cache, feed: &feed, last_version };
-        let (uncached_count, _guard) =
-            Box::pin(subscriber.copy_cached_commits(&mut position, budget, &mut page)).await?;
-        // A first page waits for one segment only; its reader may need no more.
-        let spans_checkpoints = request.cursor.is_some();
-        let mut commits = match uncached_count {
-            0 => Vec::new(),
-            count => branch.read_known_commits(position.version, count, spans_checkpoints).await?,
-        };
         // The commits that the page is expected to reach, given its `limit` of rows.
-        let (mut row_count, [max_row_count, _]) = (0, budget.get_remainder());
+        let mut row_count = 0;
         let is_in_page = |commit: &&Commit| {
-            let is_in_page = row_count < max_row_count;
+            let is_in_page = row_count < limit;
             row_count += count_written_keys(commit);
             is_in_page
         };
@@ -251,33 +186,39 @@ impl Database {
             key_bytes += size_of_val(entry) + entry.key.len();
         }
         ResponseReservation::default().reserve_total(key_bytes)?;
-        let (mut previous, mut complete_commits) = (None, Vec::new());
+        let mut response = ChangesResponse {
+            changes: Vec::new(),
+            commits: Vec::new(),
+            next_cursor: String::new(),
+        };
+        let mut previous = None;
         if expected_count > 1 {
             // The same reads follow in commit order, and report any error.
             let _ = self.prefetch_old_rows(request, &commits[..expected_count]).await;
         }
         for commit in commits {
-            let (version, id) = (commit.entry.version, commit.entry.compute_commit_id());
-            let is_from_start = position.partial.is_none();
-            let (state, encoded) =
-                self.read_commit_changes(request, commit, previous, &mut position, budget).await?;
-            if is_from_start && position.partial.is_none() && !position.is_deleted {
-                complete_commits.push(((version, feed.clone()), (id, encoded.clone())));
-            }
-            page.append_commit(encoded);
+            let state = self
+                .read_commit_changes(
+                    request,
+                    commit,
+                    previous,
+                    &mut position,
+                    budget,
+                    &mut response,
+                )
+                .await?;
             previous = Some(state);
             budget.yield_if_due(1).await;
             if position.is_deleted || budget.is_exhausted() {
                 break;
             }
         }
-        cache.insert_commits(complete_commits);
         let commits = CursorCommits::read(&[(&branch, position.get_last_version())]).await?;
-        page.next_cursor = match position.has_format_1_order {
+        let next_cursor = match position.has_format_1_order {
             true => encode_format_1_cursor(&scope, &(position, commits)),
             false => encode_cursor(&scope, &(position, commits)),
         };
-        Ok(page)
+        Ok(ChangesResponse { next_cursor, ..response })
     }
 
     /// Loads the blocks of the rows that `commits` replace, concurrently and up to a batch's size.
@@ -345,8 +286,8 @@ impl Database {
         Ok(FeedPosition { version, ..FeedPosition::default() })
     }
 
-    /// Encodes as much of `commit` as `budget` allows, and advances `position`.
-    /// Also returns the state after `commit`; `previous` is the state before it, if that is open.
+    /// Adds to `response` as much of `commit` as `budget` allows, and advances `position`.
+    /// Returns the state after `commit`; `previous` is the state before it, if that is open.
     async fn read_commit_changes(
         &self,
         request: &ChangesRequest,
@@ -354,7 +295,8 @@ impl Database {
         previous: Option<State>,
         position: &mut FeedPosition,
         budget: &mut PageBudget,
-    ) -> Result<(State, EncodedCommit)> {
+        response: &mut ChangesResponse,
+    ) -> Result<State> {
         let (branch, version) = (request.branch.as_str(), commit.entry.version);
         let open = |version, is_live| async move {
             let revision = Revision { branch: branch.to_owned(), version };
@@ -382,13 +324,11 @@ impl Database {
         if position.has_format_1_order {
             pairs = states.list_pairs_by_id();
         }
-        let (mut changes, remainder) = (Vec::new(), budget.get_remainder());
         let mut reader = DiffReader {
             budget,
             is_summary: false,
-            changes: &mut changes,
+            changes: &mut response.changes,
             counts: Vec::new(),
-            changed_columns: None,
         };
         let start = position.partial.take();
         if commit.liveness == Some(false) {
@@ -410,21 +350,14 @@ impl Database {
             let scan_keys = |table, after: Option<&[u8]>| path.scan_candidates(table, after);
             position.partial = reader.read_tables(&pairs, start.as_ref(), scan_keys).await?;
         }
-        let mut encoded = EncodedCommit {
-            changes: encode_elements(&changes)?,
-            has_match: !changes.is_empty(),
-            ..EncodedCommit::default()
-        };
         if position.partial.is_none() {
             (position.version, position.has_format_1_order) = (version, false);
             let commit = describe_commit(branch, commit.entry)?;
             let commit = FeedCommit { commit, schema_changes, index_changes };
-            encoded.has_match |= request.matches_commit(&commit);
-            encoded.description = encode_elements(&[commit])?;
             // A definition has the defaults of its columns.
-            budget.charge_bytes(encoded.description.len())?;
+            budget.charge_bytes(serde_json::to_vec(&commit).map_or(0, |json| json.len()))?;
+            response.commits.push(commit);
         }
-        encoded.cost = [0, 1].map(|index| remainder[index] - budget.get_remainder()[index]);
-        Ok((new, encoded))
+        Ok(new)
     }
 }

@@ -18,8 +18,6 @@ mod deletion;
 mod diff;
 mod expiry;
 mod feed;
-mod feed_cache;
-mod feed_page;
 mod lifecycle;
 mod lineage;
 mod merge;
@@ -34,7 +32,6 @@ pub(crate) use self::lineage::LINEAGE_TREE;
 pub use api::*;
 use bytes::Bytes;
 pub(crate) use deletion::MergeCheckRequest;
-pub(crate) use diff::{create_diff_procedure, run_with_diff_access};
 pub(crate) use merge::MergePlanRequest;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use zograph_commit::{

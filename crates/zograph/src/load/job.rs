@@ -7,19 +7,18 @@ use tokio::time::sleep;
 use zograph_commit::{
     Error, ErrorCode, Job, JobProgress, JobRequest, Result, Snapshot, Transaction,
 };
-use zograph_formats::{Input, InputDigest};
+use zograph_formats::Input;
 use zograph_graph::{Graph, MutationBatch};
 use zograph_store::boxed_future;
 
 use super::build::build_plan;
 use super::cascade::Cascade;
 use super::context::LoadContext;
-use super::ingest::{SortedInputs, sort_inputs};
+use super::ingest::sort_inputs;
 use super::plan::LoadPlan;
 use super::rebase::LoadRebase;
 use super::reconcile::Reconciler;
 use super::scip::{ScipImport, build_import_plan};
-use super::tasks::{Dispatcher, DistributedInputs};
 use super::write::{
     LoadIdentity, LoadWrite, decode_response, encode_guards, format_digest,
     repeat_while_in_progress,
@@ -37,8 +36,6 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) enum OpenContent {
     Tables(Vec<(String, Input)>, LoadOptions),
     Scip(Arc<ScipImport>),
-    /// Uploaded inputs that tasks read.
-    Distributed(Box<DistributedInputs>),
 }
 
 impl OpenContent {
@@ -87,7 +84,7 @@ impl Database {
         }
         let report_wait = || progress.start_phase("waiting", None);
         if let Some(job) = repeat_while_in_progress(|| write.open_job(), report_wait).await? {
-            return Box::pin(write.run_job(&job, async { Ok(content) }, resources, progress)).await;
+            return Box::pin(write.run_job(job, async { Ok(content) }, resources, progress)).await;
         }
         let mut input_digests = Vec::new();
         match content {
@@ -98,7 +95,6 @@ impl Database {
                 }
             }
             OpenContent::Scip(import) => input_digests.push(import.index.digest),
-            OpenContent::Distributed(_) => unreachable!("only uploaded inputs are distributed"),
         }
         write.replay_load(write.compute_digest(&input_digests)).await
     }
@@ -124,21 +120,6 @@ async fn prepare_with_progress<T>(
     }
 }
 
-/// Also returns the digest of each input.
-#[boxed_future]
-async fn build_table_plan(
-    context: &Arc<LoadContext>,
-    sorted: SortedInputs,
-    options: LoadOptions,
-) -> Result<(LoadPlan, Vec<InputDigest>)> {
-    let SortedInputs { tables, summaries } = sorted;
-    let mut plan = build_plan(context, tables.into_values().collect(), options).await?;
-    let mut cascade = Cascade::new(context);
-    cascade.delete_rows_of_replaced_nodes(&plan).await?;
-    cascade.extend_plan(&mut plan).await?;
-    Ok((plan, summaries.into_values().map(|summary| summary.digest).collect()))
-}
-
 impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
@@ -151,25 +132,25 @@ impl LoadWrite {
     /// Runs the load, and records a failure in the job.
     pub(super) async fn run_job(
         &mut self,
-        job: &WriteJob,
+        job: WriteJob,
         content: impl Future<Output = Result<OpenContent>>,
         resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<LoadResponse> {
         let outcome = async {
-            let mut content = prepare_with_progress(job, &progress, content).await?;
+            let mut content = prepare_with_progress(&job, &progress, content).await?;
             let mut rebase = Rebase::new(&self.database, self.options.clone());
             loop {
                 let import = match &content {
+                    OpenContent::Tables(..) => None,
                     OpenContent::Scip(import) => Some(import.clone()),
-                    _ => None,
                 };
-                let build = self.build_load(job, content, resources.clone(), progress.clone());
+                let build = self.build_load(&job, content, resources.clone(), progress.clone());
                 let (context, mut plan, digest) =
-                    prepare_with_progress(job, &progress, build).await?;
+                    prepare_with_progress(&job, &progress, build).await?;
                 rebase.set_digest(digest);
                 if plan.import.as_ref().is_some_and(|scope| !scope.is_small) {
-                    plan = Box::pin(self.keep_concurrent_files(job, &context, plan)).await?;
+                    plan = Box::pin(self.keep_concurrent_files(&job, &context, plan)).await?;
                 }
                 let is_small = plan.import.as_ref().is_some_and(|scope| scope.is_small);
                 progress.start_phase("publishing", None);
@@ -177,25 +158,23 @@ impl LoadWrite {
                 let encoded_guards = encode_guards(&self.guards)?;
                 let mut policy = LoadRebase { plan, namer: &context.namer, encoded_guards };
                 let outcome =
-                    rebase.rebase_change_set(Some(job), context.base.clone(), &mut policy);
+                    rebase.rebase_change_set(Some(&job), context.base.clone(), &mut policy);
                 match (outcome.await, import) {
                     (Err(mut error), Some(import)) => {
                         if is_small && error.code == ErrorCode::Conflict {
                             error = error.with_new_plan_request();
                         }
-                        rebase.begin_new_plan(Some(job), error).await?;
+                        rebase.begin_new_plan(Some(&job), error).await?;
                         content = OpenContent::Scip(import);
                     }
                     (outcome, _) => return outcome,
                 }
             }
         };
-        let receipt = match outcome.await {
+        decode_response(match outcome.await {
             Ok(receipt) => receipt,
             Err(error) => job.settle_failure(error).await?,
-        };
-        self.database.build_search_files(&self.options.branch, job).await;
-        decode_response(receipt)
+        })
     }
 
     /// Makes the `plan` of a large import keep the files that have changed since the first job with
@@ -246,10 +225,6 @@ impl LoadWrite {
     ) -> Result<(Arc<LoadContext>, LoadPlan, [u8; 16])> {
         let prepared = match &content {
             OpenContent::Tables(..) => None,
-            OpenContent::Distributed(inputs) if job.is_continuation() => {
-                Some(job.branch().get_exact_snapshot(Some(inputs.base_version)).await?)
-            }
-            OpenContent::Distributed(_) => None,
             OpenContent::Scip(import) => {
                 self.prepare_tables(&import.options.table_prefix, true).await?
             }
@@ -259,23 +234,17 @@ impl LoadWrite {
         let MutationBatch { expected_version, preconditions, .. } = self.guards.clone();
         let mut transaction = Transaction::read_only(base.clone());
         Graph::open(&mut transaction).await?.check_guards(expected_version, preconditions).await?;
-        let node = self.database.node();
-        let dispatcher = match &content {
-            OpenContent::Distributed(inputs) => Some(Dispatcher::new(node, job, inputs)),
-            _ => None,
-        };
-        let context =
-            LoadContext::create(base, job.namer().clone(), resources, progress, dispatcher).await?;
+        let context = LoadContext::create(base, job.namer().clone(), resources, progress).await?;
         let (mut plan, input_digests) = match content {
             OpenContent::Tables(inputs, options) => {
-                let (inputs, generator) =
-                    (inputs.into_iter().enumerate().collect(), node.get_key_generator());
-                let sorted = sort_inputs(&context, inputs, None, options.into(), generator).await?;
-                build_table_plan(&context, sorted, options).await?
-            }
-            OpenContent::Distributed(inputs) => {
-                let sorted = inputs.sort_with_tasks(&context).await?;
-                build_table_plan(&context, sorted, inputs.options).await?
+                let generator = self.database.node().get_key_generator();
+                let (tables, digests) =
+                    sort_inputs(&context, inputs, options.into(), generator).await?;
+                let mut plan = build_plan(&context, tables, options).await?;
+                let mut cascade = Cascade::new(&context);
+                cascade.delete_rows_of_replaced_nodes(&plan).await?;
+                cascade.extend_plan(&mut plan).await?;
+                (plan, digests)
             }
             OpenContent::Scip(import) => {
                 let digests = vec![import.index.digest];

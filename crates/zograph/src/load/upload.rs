@@ -5,8 +5,9 @@
 //! about to delete the first object.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::{Seek, Write};
-use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -19,13 +20,15 @@ use zograph_graph::{MutationBatch, Precondition};
 use zograph_store::{ObjectInfo, Store, StoreError, boxed_future};
 
 use super::context::create_spill_error;
+use super::job::OpenContent;
 use super::publish::LoadResult;
 use super::write::{LoadIdentity, LoadWrite, format_digest};
 use super::{
-    DuplicatePolicy, LoadMode, LoadOptions, LoadProgress, LoadResponse, ScipOptions, UploadedLoad,
+    DuplicatePolicy, LoadContent, LoadMode, LoadOptions, LoadProgress, LoadResources, LoadResponse,
+    ScipOptions,
 };
 use crate::counts::split_result;
-use crate::write::WriteOptions;
+use crate::write::{WriteJob, WriteOptions};
 use crate::{Database, Metadata, get_main_branch};
 
 const UPLOAD_PREFIX: &str = "uploads/";
@@ -132,9 +135,17 @@ pub enum UploadedLoadStart {
     Started(Box<UploadedLoad>),
 }
 
+/// A load whose job is open. Dropping it abandons the job.
+pub struct UploadedLoad {
+    write: LoadWrite,
+    job: WriteJob,
+    inputs: Vec<UploadedInput>,
+    byte_count: u64,
+}
+
 impl UploadId {
     /// A restricted `database` has prefixes of its own, so it cannot reach another client's parts.
-    pub(super) fn get_prefix(&self, database: &Database) -> String {
+    fn get_prefix(&self, database: &Database) -> String {
         let mut fields = vec![self.branch.as_str(), &self.write_id];
         fields.extend(database.find_owner(&self.branch));
         let name = serde_json::json!(fields).to_string();
@@ -276,11 +287,11 @@ impl Database {
     #[boxed_future]
     pub async fn start_uploaded_load(
         &self,
-        mut request: UploadedLoadRequest,
+        request: UploadedLoadRequest,
     ) -> Result<UploadedLoadStart> {
-        let mut write = request.create_write(self)?;
+        let (mut write, mut inputs) = (request.create_write(self)?, request.inputs);
         let mut parts = Vec::new();
-        for input in &mut request.inputs {
+        for input in &mut inputs {
             let content = input.decode_content()?.unwrap_or_default();
             input.part_ids.extend(content.chunks(PART_BYTES).map(PartId::from_content));
             parts.extend(content.chunks(PART_BYTES).map(|part| content.slice_ref(part)));
@@ -290,28 +301,21 @@ impl Database {
         let upload_part = |part| async move { self.upload_part(upload, part).await.map(drop) };
         let uploads = stream::iter(parts).map(upload_part).buffer_unordered(UPLOAD_CONCURRENCY);
         uploads.boxed().try_collect::<()>().await?;
-        let upload_digest = write.set_upload_digest(&request.inputs);
+        let digests: Vec<_> =
+            inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
+        let upload_digest = write.compute_digest(&digests);
+        write.upload_digest = Some(upload_digest);
         let Some(job) = write.open_job().await? else {
-            let digest = write.find_replay_digest(&request.inputs, upload_digest).await?;
+            let digest = write.find_replay_digest(&inputs, upload_digest).await?;
             return Ok(UploadedLoadStart::Replayed(write.replay_load(digest).await?));
         };
-        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad::new(
-            write,
-            job,
-            request,
-            upload_digest,
-        ))))
+        let byte_count =
+            inputs.iter().map(|input| (input.part_ids.len() * PART_BYTES) as u64).sum();
+        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad { write, job, inputs, byte_count })))
     }
 }
 
 impl LoadWrite {
-    /// Records and returns the digest that follows from the part IDs of `inputs`.
-    pub(super) fn set_upload_digest(&mut self, inputs: &[UploadedInput]) -> [u8; 16] {
-        let digests = Vec::from_iter(inputs.iter().map(|it| InputDigest::from_parts(&it.part_ids)));
-        let digest = self.compute_digest(&digests);
-        *self.upload_digest.insert(digest)
-    }
-
     pub(super) fn get_upload_id(&self) -> UploadId {
         UploadId {
             branch: self.options.branch.clone(),
@@ -320,7 +324,7 @@ impl LoadWrite {
     }
 
     /// Returns the digest of a request whose write ID is committed, however its parts are cut.
-    pub(super) async fn find_replay_digest(
+    async fn find_replay_digest(
         &self,
         inputs: &[UploadedInput],
         upload_digest: [u8; 16],
@@ -337,9 +341,10 @@ impl LoadWrite {
                 return Ok(digest);
             }
         }
-        let (store, prefix) =
-            (self.database.store(), self.get_upload_id().get_prefix(&self.database));
-        let sizes = list_part_sizes(store, &prefix).await?;
+        let (store, upload) = (self.database.store(), self.get_upload_id());
+        let objects = store.list(&upload.get_prefix(&self.database)).await?;
+        let sizes: BTreeMap<_, _> =
+            objects.iter().filter_map(|part| Some((parse_part_id(part)?, part.size))).collect();
         let mut digests = Vec::new();
         for UploadedInput { part_ids, .. } in inputs {
             let sizes: Option<Vec<_>> = part_ids.iter().map(|id| sizes.get(id).copied()).collect();
@@ -349,7 +354,7 @@ impl LoadWrite {
                 });
             if needs_hashing {
                 let hasher = SharedHasher::default();
-                let mut parts = stream_parts(store, prefix.clone(), part_ids.clone()).boxed();
+                let mut parts = stream_parts(&self.database, &upload, part_ids.clone()).boxed();
                 while let Some(content) = parts.try_next().await? {
                     hasher.update(&content);
                 }
@@ -362,13 +367,59 @@ impl LoadWrite {
     }
 }
 
+impl UploadedLoad {
+    /// Returns the ID under which any server reports the job's state.
+    pub fn format_job_id(&self) -> String {
+        self.job.format_id()
+    }
+
+    /// Runs the load. If it commits, its parts are deleted.
+    #[boxed_future]
+    pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
+        let Self { mut write, job, inputs, byte_count } = self;
+        let (upload, database, identity) =
+            (write.get_upload_id(), write.database.clone(), write.identity.clone());
+        let progress = Arc::<LoadProgress>::default();
+        let download_content = async {
+            progress.start_phase("downloading", Some(byte_count));
+            let mut files = Vec::new();
+            for _ in &inputs {
+                files.push(
+                    tempfile::tempfile_in(&resources.temporary_directory)
+                        .map_err(create_spill_error)?,
+                );
+            }
+            let files = download_parts(&database, &upload, &inputs, files, &progress).await?;
+            let mut inputs = inputs.into_iter().zip(files).map(|(input, file)| {
+                let UploadedInput { table, name, options, .. } = input;
+                (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
+            });
+            let content = match &*identity {
+                LoadIdentity::Tables(_, options) => LoadContent::Tables(inputs.collect(), *options),
+                LoadIdentity::Scip(options) => {
+                    let content =
+                        inputs.next().map(|(_, input)| LoadContent::Scip(input, options.clone()));
+                    content.unwrap_or_default()
+                }
+            };
+            OpenContent::open(&database, content, &resources).await
+        };
+        let response =
+            Box::pin(write.run_job(job, download_content, resources.clone(), progress.clone()))
+                .await?;
+        // The load has committed whatever happens here, and parts that remain expire.
+        write.database.delete_uploaded_parts(&upload).await.ok();
+        Ok(response)
+    }
+}
+
 /// Returns the content of each of `part_ids`, in order.
 pub(super) fn stream_parts(
-    store: &Store,
-    prefix: String,
+    database: &Database,
+    upload: &UploadId,
     part_ids: Vec<PartId>,
 ) -> impl Stream<Item = Result<Bytes>> + Send + use<> {
-    let store = store.clone();
+    let (store, prefix) = (database.store().clone(), upload.get_prefix(database));
     let start_downloads = async move {
         let mut objects = store.list(&prefix).await?;
         // The newest object of each part is the last to expire.
@@ -399,47 +450,29 @@ async fn download_part(store: Store, part_id: PartId, key: Option<String>) -> Re
     }
 }
 
-/// Returns the size of each input. A part that is missing counts as empty.
-pub(super) async fn measure_inputs(
-    store: &Store,
-    prefix: &str,
+/// Appends the parts of each input to its file, and returns the files rewound.
+async fn download_parts(
+    database: &Database,
+    upload: &UploadId,
     inputs: &[UploadedInput],
-) -> Result<Vec<u64>> {
-    let sizes = list_part_sizes(store, prefix).await?;
-    let measure_input =
-        |input: &UploadedInput| input.part_ids.iter().filter_map(|id| sizes.get(id)).sum();
-    Ok(inputs.iter().map(measure_input).collect())
-}
-
-async fn list_part_sizes(store: &Store, prefix: &str) -> Result<BTreeMap<PartId, u64>> {
-    let objects = store.list(prefix).await?;
-    Ok(objects.iter().filter_map(|part| Some((parse_part_id(part)?, part.size))).collect())
-}
-
-/// Copies each of `inputs` to a temporary file in `directory`. Returns them with their tables.
-#[boxed_future]
-pub(super) async fn download_inputs(
-    store: &Store,
-    prefix: &str,
-    inputs: Vec<UploadedInput>,
-    directory: &Path,
+    mut files: Vec<File>,
     progress: &LoadProgress,
-) -> Result<Vec<(String, Input)>> {
-    let part_ids = Vec::from_iter(inputs.iter().flat_map(|input| input.part_ids.clone()));
-    progress.start_phase("downloading", Some((part_ids.len() * PART_BYTES) as u64));
-    let mut parts = stream_parts(store, prefix.to_owned(), part_ids).boxed();
-    let mut files = Vec::new();
-    for UploadedInput { table, name, part_ids, options, .. } in inputs {
-        let mut file = tempfile::tempfile_in(directory).map_err(create_spill_error)?;
-        for _ in part_ids {
+) -> Result<Vec<File>> {
+    let part_ids = inputs.iter().flat_map(|input| input.part_ids.clone()).collect();
+    let mut parts = stream_parts(database, upload, part_ids).boxed();
+    for (index, input) in inputs.iter().enumerate() {
+        for _ in &input.part_ids {
             let content = parts.try_next().await?.unwrap_or_default();
-            let append_part = move || file.write_all(&content).map(|()| file);
-            file = store.runtime().run_blocking(append_part).await.map_err(create_spill_error)?;
+            let append_part = move || files[index].write_all(&content).map(|()| files);
+            files = database
+                .store()
+                .runtime()
+                .run_blocking(append_part)
+                .await
+                .map_err(create_spill_error)?;
             progress.add_completed(PART_BYTES as u64);
         }
-        file.rewind().map_err(create_spill_error)?;
-        files
-            .push((table.unwrap_or_default(), Input { name, source: Source::File(file), options }));
     }
+    files.iter_mut().try_for_each(File::rewind).map_err(create_spill_error)?;
     Ok(files)
 }

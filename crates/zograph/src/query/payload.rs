@@ -6,14 +6,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value as Json};
 use zograph_commit::{Result, Transaction};
-use zograph_graph::{ChangeCounters, Graph, check_expected_version};
+use zograph_graph::{Graph, check_expected_version};
 use zograph_query::{Limits, Parameters, QueryOutput, Statement};
 use zograph_store::boxed_future;
 use zograph_table::TableStore;
 
 use super::json::decode_parameters;
-use super::search_index::PreparedSearchIndex;
-use super::transaction::{InteractivePayload, TransactionPayload, encode_stored_records};
+use super::transaction::TransactionPayload;
 use super::update::PreparedUpdate;
 use super::{ENGINE, convert_output, index, reject_request};
 use crate::CommitKind;
@@ -31,40 +30,10 @@ pub(super) enum QueryPayload<'a> {
     TypedStatement {
         statement: WriteStatement<'a>,
         types_json: &'a str,
-        result_form: ResultForm,
+        typed_results: bool,
     },
     Update(ChangeSet, Box<PreparedUpdate>),
     Transaction(TransactionPayload<'a>),
-    Interactive(InteractivePayload),
-    SearchIndex(Box<PreparedSearchIndex>),
-}
-
-/// How the result of a statement is stored. The first two are encoded like `typed_results`.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum ResultForm {
-    PlainJson,
-    TypedJson,
-    Records,
-}
-
-impl From<bool> for ResultForm {
-    fn from(typed_results: bool) -> Self {
-        if typed_results { Self::TypedJson } else { Self::PlainJson }
-    }
-}
-
-impl ResultForm {
-    pub(super) fn encode_output(
-        self,
-        output: QueryOutput,
-        counters: ChangeCounters,
-    ) -> Result<Bytes> {
-        match self {
-            Self::PlainJson => encode_result(&convert_output(output, false)),
-            Self::TypedJson => encode_result(&convert_output(output, true)),
-            Self::Records => encode_stored_records(output, counters),
-        }
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -92,18 +61,18 @@ pub(super) fn encode_statement(
     text: &str,
     parameters: Map<String, Json>,
     expected_version: Option<u64>,
-    types: Option<(Map<String, Json>, ResultForm)>,
+    types: Option<(Map<String, Json>, bool)>,
 ) -> Bytes {
     let statement =
         WriteStatement { text, parameters_json: &encode_map(parameters), expected_version };
-    let Some((parameter_types, result_form)) = types else {
+    let Some((parameter_types, typed_results)) = types else {
         return PayloadKind::Query.encode_payload(&QueryPayload::Statement(statement));
     };
     let types_json = &encode_map(parameter_types);
     PayloadKind::Query.encode_payload(&QueryPayload::TypedStatement {
         statement,
         types_json,
-        result_form,
+        typed_results,
     })
 }
 
@@ -112,7 +81,7 @@ pub(super) struct StatementRequest<'a> {
     pub(super) text: &'a str,
     pub(super) parameters_json: &'a str,
     pub(super) types_json: &'a str,
-    pub(super) result_form: ResultForm,
+    pub(super) typed_results: bool,
     pub(super) expected_version: Option<u64>,
 }
 
@@ -162,17 +131,16 @@ impl StatementRequest<'_> {
 pub(crate) fn is_statement(payload: &[u8]) -> bool {
     !matches!(
         decode_payload(payload),
-        Err(_)
-            | Ok(QueryPayload::Index(..) | QueryPayload::Update(..) | QueryPayload::SearchIndex(_))
+        Err(_) | Ok(QueryPayload::Index(..) | QueryPayload::Update(..))
     )
 }
 
 /// Decodes the result of [`encode_statement`], given without its first byte.
 pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
-    let (statement, types_json, result_form) = match decode_payload(payload)? {
-        QueryPayload::Statement(statement) => (statement, "{}", ResultForm::PlainJson),
-        QueryPayload::TypedStatement { statement, types_json, result_form } => {
-            (statement, types_json, result_form)
+    let (statement, types_json, typed_results) = match decode_payload(payload)? {
+        QueryPayload::Statement(statement) => (statement, "{}", false),
+        QueryPayload::TypedStatement { statement, types_json, typed_results } => {
+            (statement, types_json, typed_results)
         }
         _ => return reject_request("the payload is not a statement"),
     };
@@ -180,7 +148,7 @@ pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
         text: statement.text,
         parameters_json: statement.parameters_json,
         types_json,
-        result_form,
+        typed_results,
         expected_version: statement.expected_version,
     })
 }
@@ -193,21 +161,15 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
         QueryPayload::Statement(_) | QueryPayload::TypedStatement { .. } => {
             let request = decode_statement(&payload)?;
             let output = request.execute_statement(&mut graph).await?;
-            request.result_form.encode_output(output, graph.counters)
+            encode_result(&convert_output(output, request.typed_results))
         }
         QueryPayload::Transaction(statements) => {
             let seed = graph.transaction().get_seed();
             encode_result(&statements.run_statements(&mut graph, Limits::WRITE, seed).await?)
         }
-        QueryPayload::Interactive(statements) => {
-            encode_result(&statements.validate_statements(&mut graph).await?)
-        }
         QueryPayload::Index(change_set, index) => {
             let changes = change_set.open_changes(graph.transaction());
             encode_result(&convert_output(index.publish_index(&changes, &mut graph).await?, false))
-        }
-        QueryPayload::SearchIndex(index) => {
-            encode_result(&convert_output(index.publish_index(&mut graph)?, false))
         }
         QueryPayload::Update(change_set, update) => {
             return update.publish(&change_set.open_changes(transaction), transaction).await;

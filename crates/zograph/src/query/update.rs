@@ -20,8 +20,8 @@ use zograph_query::{Environment, Limits};
 use zograph_store::{Runtime, boxed_future};
 use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
-use super::ENGINE;
-use super::payload::{QueryPayload, decode_statement};
+use super::payload::{QueryPayload, decode_statement, encode_result};
+use super::{ENGINE, convert_output};
 use crate::counts::prepend_counts;
 use crate::history::CommitDetails;
 use crate::payload::PayloadKind;
@@ -125,10 +125,9 @@ impl PreparedUpdate {
                 &report_progress,
             )
             .await?;
-        let counters = graph.counters;
         let (writes, table_names) = spill.finish(graph).await?;
         let mut update = Self {
-            result: request.result_form.encode_output(output, counters)?,
+            result: encode_result(&convert_output(output, request.typed_results))?,
             row_local_table,
             is_detaching: bound.statement.is_detaching(),
             runs: writes.runs,

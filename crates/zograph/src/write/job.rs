@@ -50,22 +50,6 @@ impl Deref for WriteJob {
 }
 
 impl Database {
-    /// Wraps a job that this process continues. `kind` is that of its [`JobRequest`].
-    pub(crate) fn adopt_write_job(&self, job: Job, kind: &str) -> WriteJob {
-        let memory = self.node().tables().memory();
-        let _reservation = memory.force_reserve(MemoryClass::Job, self.get_buffer_bytes(kind));
-        WriteJob { database: self.clone(), job, undecided: Mutex::default(), _reservation }
-    }
-
-    fn get_buffer_bytes(&self, job_kind: &str) -> usize {
-        let buffer_bytes = match parse_job_kind(job_kind).name {
-            "merge" => MERGE_BUFFER_BYTES,
-            "index" => INDEX_BUFFER_BYTES,
-            _ => 0,
-        };
-        buffer_bytes.min(self.node().tables().memory().get_max_bytes(MemoryClass::Job) / 2)
-    }
-
     /// Returns `None` if the write ID of `request` is committed.
     #[boxed_future]
     pub(crate) async fn open_write_job(
@@ -74,8 +58,13 @@ impl Database {
         request: JobRequest,
     ) -> Result<Option<WriteJob>> {
         let memory = self.node().tables().memory();
-        let _reservation =
-            memory.try_reserve(MemoryClass::Job, self.get_buffer_bytes(&request.kind))?;
+        let buffer_bytes = match parse_job_kind(&request.kind).name {
+            "merge" => MERGE_BUFFER_BYTES,
+            "index" => INDEX_BUFFER_BYTES,
+            _ => 0,
+        };
+        let buffer_bytes = buffer_bytes.min(memory.get_max_bytes(MemoryClass::Job) / 2);
+        let _reservation = memory.try_reserve(MemoryClass::Job, buffer_bytes)?;
         let request = JobRequest { owner: self.find_owner(branch).map(str::to_owned), ..request };
         Ok(match self.get_branch(branch)?.open_job(request).await? {
             JobStart::Opened(job) => Some(WriteJob {
@@ -90,13 +79,6 @@ impl Database {
 }
 
 impl WriteJob {
-    /// Makes the job's write undecided for as long as the job is open, since another driver may publish it.
-    pub(crate) fn allow_other_drivers(&self, options: &WriteOptions, payload: Bytes) {
-        let options = WriteOptions { job: Some(self.job.id()), ..options.clone() };
-        *self.undecided.lock() =
-            Some(UndecidedWrite { options, payload, last_code: ErrorCode::Unavailable });
-    }
-
     /// Runs `work`, which must not publish, unless the job is aborted first.
     pub(crate) async fn prepare_write<T>(
         &self,
@@ -157,9 +139,6 @@ impl WriteJob {
         // A job that cannot be closed now is aborted when its heartbeats stop.
         let is_closed = self.job.fail(error.clone()).await.is_ok();
         let Some(UndecidedWrite { options, payload, .. }) = undecided else { return Err(error) };
-        if !is_closed && error.code == ErrorCode::WriteInProgress {
-            return Err(error.with_details(serde_json::json!({ "job_id": self.job.format_id() })));
-        }
         let details = serde_json::json!({"branch": options.branch, "write_id": options.write_id});
         let message =
             format!("the outcome of write {:?} is unknown: {error}", options.get_write_id());

@@ -18,7 +18,6 @@ mod name_hashes;
 mod peers;
 mod process;
 mod restores;
-mod snapshots;
 mod store_changes;
 mod upgrade;
 mod workload;

@@ -33,8 +33,6 @@ pub struct LogStateMessage {
     bounds: BoundsMessage,
     #[prost(bool, tag = "11")]
     has_tokens: bool,
-    #[prost(message, optional, tag = "12")]
-    schedule: Option<crate::format::Schedule>,
 }
 
 #[derive(Message)]
@@ -75,8 +73,6 @@ pub struct JobMessage {
     deadline_ms: u64,
     #[prost(message, required, tag = "9")]
     progress: ProgressMessage,
-    #[prost(uint64, tag = "10")]
-    driver: u64,
 }
 
 #[derive(Oneof)]
@@ -128,7 +124,6 @@ impl Tagged for LogState {
             jobs: OpenJob::to_messages(&self.control.jobs),
             bounds: self.control.bounds.to_message(),
             has_tokens: self.control.has_tokens,
-            schedule: Some(self.control.schedule).filter(|it| *it != <_>::default()),
         }
     }
 
@@ -142,7 +137,6 @@ impl Tagged for LogState {
             jobs: OpenJob::from_messages(message.jobs)?,
             bounds: Bounds::from_message(message.bounds)?,
             has_tokens: message.has_tokens,
-            schedule: message.schedule.unwrap_or_default(),
         };
         Some(Self {
             position: check_counter(message.position)?,
@@ -202,7 +196,6 @@ impl Tagged for OpenJob {
             claim,
             deadline_ms: self.deadline_ms,
             progress: self.progress.to_message(),
-            driver: self.driver,
         }
     }
 
@@ -223,7 +216,6 @@ impl Tagged for OpenJob {
             claim,
             deadline_ms: message.deadline_ms,
             progress: JobProgress::from_message(message.progress)?,
-            driver: message.driver,
         })
     }
 }

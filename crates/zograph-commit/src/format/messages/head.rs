@@ -9,7 +9,7 @@ use super::control::LogStateMessage;
 use super::intent::{EpochMessage, IntentIndexMessage, split_tuples};
 use crate::format::database_id::Origin;
 use crate::format::legacy::Seal;
-use crate::format::{CommitId, DatabaseId, Epoch, Head, IntentIndex, LogState, Role, ShortReply};
+use crate::format::{DatabaseId, Epoch, Head, IntentIndex, LogState, Role, ShortReply};
 
 /// Tag 15 belongs to [`SealMessage`].
 #[derive(Message)]
@@ -42,8 +42,6 @@ pub struct HeadMessage {
     had_earlier_format: bool,
     #[prost(bool, tag = "16")]
     is_quiet: bool,
-    #[prost(fixed64, repeated, tag = "20")]
-    reply_commit_ids: Vec<u64>,
 }
 
 #[derive(Oneof)]
@@ -90,34 +88,22 @@ pub(crate) struct SealMessage {
 
 fn encode_reply(sequence: u64, reply: ShortReply) -> [u64; 4] {
     match reply {
-        ShortReply::Committed { version, .. } => [sequence, 0, version, 0],
+        ShortReply::Committed { version } => [sequence, 0, version, 0],
         ShortReply::InRecord { position } => [sequence, 1, position, 0],
         ShortReply::Throttled => [sequence, 2, 0, 0],
-        ShortReply::CommittedWithResult { version, packed_result, .. } => {
+        ShortReply::CommittedWithResult { version, packed_result } => {
             [sequence, 3, version, packed_result]
         }
     }
 }
 
-fn encode_commit_id(reply: ShortReply) -> u64 {
-    match reply {
-        ShortReply::Committed { commit_id, .. }
-        | ShortReply::CommittedWithResult { commit_id, .. } => CommitId::encode_number(commit_id),
-        ShortReply::InRecord { .. } | ShortReply::Throttled => 0,
-    }
-}
-
-fn decode_reply(
-    numbers: [u64; 4],
-    tag: u64,
-    commit_id: Option<CommitId>,
-) -> Option<(u64, u64, ShortReply)> {
+fn decode_reply(numbers: [u64; 4], tag: u64) -> Option<(u64, u64, ShortReply)> {
     let reply = match numbers {
-        [_, 0, version, _] => ShortReply::Committed { version, commit_id },
+        [_, 0, version, _] => ShortReply::Committed { version },
         [_, 1, position, _] => ShortReply::InRecord { position },
         [_, 2, ..] => ShortReply::Throttled,
         [_, 3, version, packed_result] => {
-            ShortReply::CommittedWithResult { version, packed_result, commit_id }
+            ShortReply::CommittedWithResult { version, packed_result }
         }
         _ => return None,
     };
@@ -151,7 +137,6 @@ impl Tagged for Head {
             had_earlier_format: self.had_earlier_format,
             is_quiet: self.is_quiet,
             reply_tags: self.list_replies().map(|(tag, _)| tag).collect(),
-            reply_commit_ids: self.list_replies().map(|(_, it)| encode_commit_id(it)).collect(),
         }
     }
 
@@ -166,7 +151,6 @@ impl Tagged for Head {
         let replies =
             split_tuples(&message.replies).filter(|it| it.len() == message.reply_tags.len())?;
         let replies = replies.iter().zip(message.reply_tags);
-        let mut commit_ids = message.reply_commit_ids.into_iter().map(CommitId::decode_number);
         Some(Self {
             database_id: DatabaseId::from_message(message.database_id)?,
             sequence: check_counter(message.sequence)?,
@@ -179,9 +163,7 @@ impl Tagged for Head {
             tree_versions: tree_versions.map(|&[tree, version]| (TreeId(tree), version)).collect(),
             intents: IntentIndex::from_message(message.intents)?,
             next_intent_number: check_counter(message.next_intent_number)?,
-            replies: replies
-                .map(|(&it, tag)| decode_reply(it, tag, commit_ids.next().flatten()))
-                .collect::<Option<_>>()?,
+            replies: replies.map(|(&it, tag)| decode_reply(it, tag)).collect::<Option<_>>()?,
         })
     }
 }

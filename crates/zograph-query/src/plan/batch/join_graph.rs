@@ -321,7 +321,11 @@ impl<'a> Emitter<'a> {
             span,
         };
         self.add_step(
-            BatchStep::Aggregate(Aggregation::new(vec![slot], vec![count], GroupOrder::Any)),
+            BatchStep::Aggregate(Aggregation {
+                keys: vec![slot],
+                aggregates: vec![count],
+                order: GroupOrder::Any,
+            }),
             span,
         );
     }

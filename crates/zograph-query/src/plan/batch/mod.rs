@@ -15,7 +15,6 @@ mod reorder;
 mod requirements;
 mod semi_join;
 mod statistics;
-mod streaming;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
@@ -24,7 +23,6 @@ pub(crate) use compile::compile_program;
 pub(crate) use expression::{VectorExpression, VectorKind};
 pub(super) use fallibility::can_expression_fail;
 pub(crate) use statistics::Statistics;
-pub(crate) use streaming::SoleScan;
 use zograph_graph::Direction;
 
 use super::{Aggregate, Endpoints, GroupOrder, KeyAccess, Slot};
@@ -142,8 +140,7 @@ impl BatchStep {
     /// Returns whether the operator must see all batches, in order.
     pub(crate) fn is_serial(&self) -> bool {
         use BatchStep::{Aggregate, Distinct, Rows, Slice, Sort};
-        matches!(self, Distinct(_) | Sort(..) | Slice(_) | Rows(..))
-            || matches!(self, Aggregate(aggregation) if !aggregation.has_unique_keys)
+        matches!(self, Aggregate(_) | Distinct(_) | Sort(..) | Slice(_) | Rows(..))
             || matches!(self, Self::Search(search) if search.mode == SearchMode::SharedEnds)
     }
 
@@ -157,14 +154,6 @@ pub(crate) struct Aggregation {
     pub(crate) keys: Vec<Slot>,
     pub(crate) aggregates: Vec<Aggregate>,
     pub(crate) order: GroupOrder,
-    /// Each input row is a group, and they are in `order`.
-    pub(crate) has_unique_keys: bool,
-}
-
-impl Aggregation {
-    fn new(keys: Vec<Slot>, aggregates: Vec<Aggregate>, order: GroupOrder) -> Self {
-        Self { keys, aggregates, order, has_unique_keys: false }
-    }
 }
 
 #[derive(Clone)]

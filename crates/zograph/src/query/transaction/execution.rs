@@ -7,12 +7,12 @@ use serde_json::{Value as Json, json};
 use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{Graph, check_expected_version};
-use zograph_query::{Environment, Limits, QueryOutput, measure_rows};
+use zograph_query::{Environment, Limits, measure_rows};
 use zograph_store::{boxed_future, read_queued_duration};
 use zograph_table::TreeId;
 
 use super::expected_rows::RowDigest;
-use crate::query::payload::{ResultForm, StatementRequest};
+use crate::query::payload::StatementRequest;
 use crate::query::{ENGINE, StoredResult, convert_output, measure_json};
 
 /// A conflict reports the rows of its statement if they take at most this much memory.
@@ -68,59 +68,6 @@ fn create_mismatch_error(rows: &[Vec<Json>], expected: RowDigest) -> Error {
     }
 }
 
-/// The time limit of several statements together.
-pub(super) struct SharedTimeout {
-    limits: Limits,
-    start: Instant,
-    earlier_queueing: Duration,
-}
-
-impl SharedTimeout {
-    pub(super) fn start(limits: Limits) -> Self {
-        Self { limits, start: Instant::now(), earlier_queueing: read_queued_duration() }
-    }
-
-    pub(super) fn compute_remainder(&self) -> Duration {
-        let exempt_duration = match self.limits.counts_queueing {
-            true => Duration::ZERO,
-            false => read_queued_duration().saturating_sub(self.earlier_queueing),
-        };
-        (self.limits.timeout + exempt_duration).saturating_sub(self.start.elapsed())
-    }
-}
-
-impl EncodedStatement<'_> {
-    /// Returns the result, and whether the order of its rows is defined.
-    pub(super) async fn execute(
-        &self,
-        graph: &mut Graph<'_>,
-        environment: Environment,
-    ) -> Result<(QueryOutput, bool)> {
-        let Self { text, parameters_json, types_json, .. } = *self;
-        let request = StatementRequest {
-            text,
-            parameters_json,
-            types_json,
-            result_form: ResultForm::PlainJson,
-            expected_version: None,
-        };
-        let (transaction, limits) = (graph.transaction(), environment.limits);
-        transaction.yield_if_due(STATEMENT_WORK_UNITS).await;
-        let hold_memory = |byte_count| transaction.hold_memory(byte_count);
-        let bound =
-            request.bind_parameters(transaction.snapshot().tables(), limits, hold_memory).await?;
-        let output =
-            ENGINE.execute_in(&bound.statement, bound.get_parameters(), graph, environment);
-        Ok((output.await?, bound.statement.is_ordered()))
-    }
-
-    /// Clients that send the same check compete for its rows, and so are answered in turn.
-    pub(super) fn record_guard(&self, graph: &Graph<'_>, holds: bool) {
-        let guard_key = [self.text, self.parameters_json].concat();
-        graph.transaction().record_guard(TreeId(0), guard_key.as_bytes(), holds);
-    }
-}
-
 impl TransactionPayload<'_> {
     /// Runs the statements on `graph`, within `limits` for all of them together.
     #[boxed_future]
@@ -131,11 +78,16 @@ impl TransactionPayload<'_> {
         seed: u64,
     ) -> Result<StoredResults> {
         check_expected_version(self.expected_version, graph.transaction())?;
-        let timeout = SharedTimeout::start(limits);
+        let (start, earlier_queueing) = (Instant::now(), read_queued_duration());
         let mut environment = Environment::start_now(graph, limits, seed);
         let mut results = Vec::with_capacity(self.statements.len());
         for (index, statement) in self.statements.iter().enumerate() {
-            environment.limits.timeout = timeout.compute_remainder();
+            let exempt_duration = match limits.counts_queueing {
+                true => Duration::ZERO,
+                false => read_queued_duration().saturating_sub(earlier_queueing),
+            };
+            environment.limits.timeout =
+                (limits.timeout + exempt_duration).saturating_sub(start.elapsed());
             environment.seed = xxhash_rust::xxh3::xxh3_64(&environment.seed.to_le_bytes());
             let result = self.run_statement(statement, graph, &mut environment).await;
             results.push(result.map_err(|error| locate_error(&error, index))?);
@@ -150,17 +102,29 @@ impl TransactionPayload<'_> {
         graph: &mut Graph<'_>,
         environment: &mut Environment,
     ) -> Result<StoredResult> {
-        let typed_results = self.typed_results;
-        let (output, is_ordered) = statement.execute(graph, *environment).await?;
-        let limits = &mut environment.limits;
-        limits.result_bytes = limits.result_bytes.saturating_sub(measure_rows(&output.rows));
-        let is_typed = statement.expected_rows.is_some_and(|expected| expected.is_typed);
+        let EncodedStatement { text, parameters_json, types_json, expected_rows } = *statement;
+        let Self { typed_results, expected_version, .. } = *self;
+        let request =
+            StatementRequest { text, parameters_json, types_json, typed_results, expected_version };
+        let (transaction, limits) = (graph.transaction(), environment.limits);
+        transaction.yield_if_due(STATEMENT_WORK_UNITS).await;
+        let hold_memory = |byte_count| transaction.hold_memory(byte_count);
+        let bound =
+            request.bind_parameters(transaction.snapshot().tables(), limits, hold_memory).await?;
+        let output = ENGINE
+            .execute_in(&bound.statement, bound.get_parameters(), graph, *environment)
+            .await?;
+        environment.limits.result_bytes =
+            limits.result_bytes.saturating_sub(measure_rows(&output.rows));
+        let is_typed = expected_rows.is_some_and(|expected| expected.is_typed);
         let StoredResult(columns, rows, column_types) =
             convert_output(output, typed_results || is_typed);
-        if let Some(expected) = statement.expected_rows {
+        if let Some(expected) = expected_rows {
             let types = column_types.as_deref().filter(|_| is_typed);
-            let holds = RowDigest::new(&rows, types, is_ordered)? == expected;
-            statement.record_guard(graph, holds);
+            let holds = RowDigest::new(&rows, types, bound.statement.is_ordered())? == expected;
+            // Clients that send the same check compete for its rows, and so are answered in turn.
+            let guard_key = [text, parameters_json].concat();
+            graph.transaction().record_guard(TreeId(0), guard_key.as_bytes(), holds);
             if !holds {
                 return Err(create_mismatch_error(&rows, expected));
             }

@@ -24,6 +24,5 @@ mod paused_merges;
 mod restored_stores;
 mod result_expiry;
 mod retention;
-mod search;
 mod slow_link;
 mod verification;

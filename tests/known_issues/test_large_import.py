@@ -6,6 +6,8 @@ import itertools
 import random
 import uuid
 
+import pytest
+
 from support import check_behavior, count_late_or_failed, describe_responses, encode_varint
 
 FILE_COUNT = 48
@@ -46,6 +48,7 @@ async def import_documents(server, *documents):
     return await server.wait_for_job(await server.send_request("POST", "/v1/loads", **fields))
 
 
+@pytest.mark.exclusive
 async def test_large_import_does_not_stop_indexers(cluster):
     """Each indexer replaces its own files. In the control, no large import runs beside them."""
     versions = [[encode_document(index, line) for index in range(FILE_COUNT)] for line in (0, 1)]

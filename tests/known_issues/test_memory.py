@@ -348,6 +348,7 @@ async def test_commits_to_many_branches_stay_within_limit(cluster):
     await check_memory_limit(cluster, server, commit_rows())
 
 
+@pytest.mark.exclusive
 async def test_dry_run_stops_at_its_timeout(cluster):
     request_count = 10
     await create_rewritten_branch(cluster)

@@ -47,6 +47,7 @@ async def test_large_answers_do_not_delay_commits(cluster):
     )
 
 
+@pytest.mark.exclusive
 async def test_simultaneous_forks_do_not_delay_commits(cluster):
     await cluster.start_emulator("s3")
     servers = await cluster.start_servers(100, core_count=3)
@@ -57,9 +58,10 @@ async def test_simultaneous_forks_do_not_delay_commits(cluster):
         return random.choice(servers).create_branch(f"fork-{index}")
 
     concurrency = 4 if cluster.is_control else 1500
-    cluster.start_task(map_concurrently(create_fork, range(1500), concurrency))
+    forks = cluster.start_task(map_concurrently(create_fork, range(1500), concurrency))
     commits = await run_open_loop(100, 15, lambda: send_small_commit(servers))
     check_behavior(
         compute_percentile(commits, 0.99) <= 3 * compute_percentile(earlier_commits[100:], 0.99),
         f"{describe_responses(commits)}; before: {describe_responses(earlier_commits[100:])}",
     )
+    await forks

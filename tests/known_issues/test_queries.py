@@ -3,9 +3,12 @@
 import asyncio
 import random
 
+import pytest
+
 from support import TRANSIENT_OUTCOMES, check_behavior, create_table, create_upsert
 
 
+@pytest.mark.exclusive
 async def test_update_job_lands_while_rows_that_it_reads_change(cluster):
     row_count = 50_000
     await cluster.start_emulator("s3-express")

@@ -69,10 +69,12 @@ pub struct ObjectInfo {
 /// The response to one list request.
 #[derive(Clone, Debug, Default)]
 pub struct ListPage {
-    /// The objects in ascending key order. Not empty if `is_truncated`.
+    /// The objects in ascending key order. Not empty if `is_truncated`, unless there is a token.
     pub objects: Vec<ObjectInfo>,
     /// Whether more keys may follow.
     pub is_truncated: bool,
+    /// Set if the page is empty and truncated, which S3 allows. See [`Backend::continue_listing`].
+    pub continuation_token: Option<String>,
 }
 
 /// The outcome of one conditional put.
@@ -130,6 +132,17 @@ pub trait Backend: Send + Sync + 'static {
         limit: usize,
     ) -> Result<ListPage>;
 
+    /// Like `list_page`, for the page after an empty one that had `continuation_token`.
+    async fn continue_listing(
+        &self,
+        prefix: &str,
+        _start_after: Option<&str>,
+        _limit: usize,
+        _continuation_token: &str,
+    ) -> Result<ListPage> {
+        Err(StoreError::configuration(format!("the listing of {prefix:?} cannot be continued")))
+    }
+
     /// Returns what replaces `list_page` if the store cannot list keys in order.
     fn get_unordered_lister(&self) -> Option<&dyn UnorderedLister> {
         None
@@ -155,6 +168,16 @@ pub trait Backend: Send + Sync + 'static {
 
     /// See [`StoreOptions::allow_unsafe_if_match`](crate::StoreOptions::allow_unsafe_if_match).
     fn allows_unsafe_if_match(&self) -> bool {
+        false
+    }
+
+    /// Returns whether a response has identified the store as MinIO.
+    fn is_minio(&self) -> bool {
+        false
+    }
+
+    /// See [`StoreOptions::allow_non_atomic_puts`](crate::StoreOptions::allow_non_atomic_puts).
+    fn allows_non_atomic_puts(&self) -> bool {
         false
     }
 

@@ -65,7 +65,11 @@ impl Store {
         let (key, mut stragglers) = (self.generate_probe_key(), Racers::new());
         let (race_result, missing_key_result) =
             futures::join!(self.run_races(&key, &mut stragglers), self.check_missing_key());
-        let result = race_result.and(missing_key_result);
+        let mut result = race_result;
+        if !self.shared.backend.allows_non_atomic_puts() {
+            result = result.and(self.check_known_defects());
+        }
+        let result = result.and(missing_key_result);
         let should_sweep = self.runtime().generate_u64().is_multiple_of(PROBES_PER_SWEEP);
         self.spawn_cleanup(key, should_sweep, stragglers.for_each(async |_| {}));
         if result.is_ok() && self.is_versioned() {
@@ -76,6 +80,20 @@ impl Store {
             );
         }
         result
+    }
+
+    /// Fails if the responses so far are those of a store with a defect that a short race misses.
+    pub(crate) fn check_known_defects(&self) -> Result<()> {
+        if self.shared.backend.is_minio() {
+            return Err(StoreError::configuration(
+                "the store is MinIO, which unlocks an object when the client of a put disconnects, \
+                 and can then apply that put after a later one with the same If-Match condition. \
+                 A killed committer could so erase acknowledged commits. Use another store, or \
+                 accept that risk with --allow-non-atomic-puts (for the destination of a backup, \
+                 --destination-allow-non-atomic-puts)",
+            ));
+        }
+        Ok(())
     }
 
     /// Fails if the store applies a put with `If-Match` to a missing key, unless that is allowed.

@@ -4,6 +4,7 @@
 //! A [`Runtime`] supplies tasks, the wall clock and randomness, so that a simulator can replace them.
 //! A [`WorkContext`] accompanies each task, and a [`WorkQueue`] divides a resource by it.
 
+mod abandoned_put_check;
 mod backend;
 mod budget;
 mod clock;

@@ -10,7 +10,7 @@ use crate::boxed_future;
 use crate::key::check_prefix;
 use crate::namespace::restore_prefix;
 use crate::store::Shared;
-use crate::{ObjectInfo, Result, Store};
+use crate::{ObjectInfo, Result, Store, StoreError};
 
 impl Store {
     /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
@@ -38,15 +38,25 @@ impl Store {
         let stored_prefix = &*self.resolve_key(prefix);
         let start_after = start_after.map(|key| self.resolve_key(key));
         let mut objects: Vec<ObjectInfo> = Vec::new();
+        let mut token: Option<String> = None;
         while objects.len() < limit {
             let cursor =
                 objects.last().map(|object| object.key.as_str()).or(start_after.as_deref());
             let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
             let page = lists
-                .send_reliably(prefix, &0.into(), || {
-                    backend.list_page(stored_prefix, cursor, page_limit)
+                .send_reliably(prefix, &0.into(), || match &token {
+                    Some(token) => {
+                        backend.continue_listing(stored_prefix, cursor, page_limit, token)
+                    }
+                    None => backend.list_page(stored_prefix, cursor, page_limit),
                 })
                 .await?;
+            if token.is_some() && page.continuation_token == token {
+                return Err(StoreError::configuration(format!(
+                    "the listing of {prefix:?} does not advance: the store repeats its continuation token"
+                )));
+            }
+            token = page.continuation_token;
             objects.extend(page.objects);
             if !page.is_truncated {
                 break;

@@ -83,7 +83,7 @@ impl Backend for MemoryBackend {
                 modified_ms: object.modified_ms,
             });
         let objects = matches.by_ref().take(limit).collect();
-        Ok(ListPage { objects, is_truncated: matches.next().is_some() })
+        Ok(ListPage { objects, is_truncated: matches.next().is_some(), continuation_token: None })
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

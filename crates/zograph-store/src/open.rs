@@ -17,6 +17,11 @@ pub struct StoreOptions {
     /// loss of later commits. Turn it on only for a store that cannot be upgraded. See
     /// `journal/bug-if-match-on-missing-key.md`.
     pub allow_unsafe_if_match: bool,
+    /// Accepts a store that can apply the conditional put of a disconnected client after a later
+    /// one, as MinIO does. It is off because a killed committer can then erase acknowledged commits.
+    /// Turn it on only to back a database up to another store, or for data that may be lost. See
+    /// `journal/bug-two-heads-with-one-sequence-on-minio.md`.
+    pub allow_non_atomic_puts: bool,
 }
 
 impl Store {

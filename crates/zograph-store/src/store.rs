@@ -60,7 +60,7 @@ pub(crate) struct Shared {
     puts: RequestSender,
     pub(crate) swaps: RequestSender,
     pub(crate) lists: RequestSender,
-    deletes: RequestSender,
+    pub(crate) deletes: RequestSender,
 }
 
 async fn get_object(backend: &dyn Backend, key: &str, size: &TransferSize) -> Result<Object> {

@@ -75,6 +75,7 @@ impl ObjectStore {
             ("AWS_SECRET_ACCESS_KEY", "minioadmin"),
             ("AWS_REGION", "us-east-1"),
             ("ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", "false"),
+            ("ZOGRAPH_ALLOW_NON_ATOMIC_PUTS", "false"),
         ] {
             let inherited = std::env::var(name).ok().filter(|_| self.process.is_none());
             variables.push((name, inherited.unwrap_or_else(|| default.to_owned())));

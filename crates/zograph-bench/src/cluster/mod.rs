@@ -50,6 +50,8 @@ pub(crate) struct Cluster {
     pub store: ObjectStore,
     client: HttpClient,
     local_listeners: LocalListeners,
+    /// `HOST:0`, on which the servers listen.
+    listen_address: String,
     log_directory: PathBuf,
     temporary_directory: Mutex<Option<TempDir>>,
     started_count: AtomicUsize,
@@ -64,6 +66,13 @@ pub(crate) struct Server {
     pub url: String,
     process: Option<Process>,
     proxies: Vec<(Link, Proxy)>,
+}
+
+/// Clients keep sending to a killed server's port, which a server of another cluster may be given. So
+/// each cluster has its own loopback address, where the system has several.
+fn generate_listen_address() -> String {
+    let host_number = if cfg!(target_os = "linux") { rand::random_range(2..0xff_ffff) } else { 1 };
+    format!("{}:0", std::net::Ipv4Addr::from(127 << 24 | host_number))
 }
 
 impl Cluster {
@@ -102,6 +111,7 @@ impl Cluster {
             store: ObjectStore::start(options, &log_directory).await?,
             client: HttpClient::new(false, options.token.as_deref(), &local_listeners),
             local_listeners,
+            listen_address: generate_listen_address(),
             options: options.clone(),
             proxied_links: links.to_vec(),
             server_slots: servers,
@@ -206,7 +216,7 @@ impl Cluster {
         let mut command = self.create_command("serve")?;
         // The overload scenarios create tokens for some clients, and the others have none.
         command.arg("--allow-unauthenticated");
-        command.args(["--listen", "127.0.0.1:0"]).args(&self.options.server_arguments);
+        command.args(["--listen", &self.listen_address]).args(&self.options.server_arguments);
         // A variable, so that one of `server_arguments` can override it.
         command.env("ZOGRAPH_CACHE_MIB", self.options.cache_mib.to_string());
         let default_threads = (self.get_server_count() > 32).then_some(2);

@@ -116,9 +116,17 @@ fn add_fault_figures<T: Attempted + Clone>(
     report.add_number(format!("{name}_recovery_s"), recovery_time.as_secs_f64());
 }
 
+const COMMITTER_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Returns the committer of `main`. Beside those of forks, it is the one that commits fastest.
 pub(super) async fn find_committer(cluster: &Cluster) -> Result<usize> {
+    let deadline = Instant::now() + COMMITTER_SEARCH_TIMEOUT;
     let mut committers = cluster.find_committers().await;
+    // No server has the role during a takeover, and a busy one may not report its metrics in time.
+    while committers.is_empty() && Instant::now() < deadline {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        committers = cluster.find_committers().await;
+    }
     if committers.len() > 1 {
         let counts_before = cluster.read_metric_of_all("zograph_commits_total").await;
         tokio::time::sleep(Duration::from_millis(500)).await;

@@ -86,7 +86,11 @@ pub(crate) async fn run_naive(options: NaiveOptions) -> Result<Report> {
     let variables =
         cluster.store.list_variables()?.into_iter().map(|(name, value)| (name.to_owned(), value));
     // This scenario deletes no object that it swaps.
-    let store_options = StoreOptions { allow_unsafe_if_match: true, ..Default::default() };
+    let store_options = StoreOptions {
+        allow_unsafe_if_match: true,
+        allow_non_atomic_puts: true,
+        ..Default::default()
+    };
     let backend = S3Backend::new(&cluster.store.url, variables, &store_options)?;
     let store = Store::open_backend(Arc::new(backend), Runtime::system()).await?;
     let outcome = store.swap(HEAD_KEY, encode_head(0, 0), None).await;

@@ -17,7 +17,9 @@ pub(super) struct CheckStoreArguments {
     pub(super) json: bool,
 }
 
-pub(super) async fn check_store(arguments: CheckStoreArguments, output: Output) -> Result<()> {
+pub(super) async fn check_store(mut arguments: CheckStoreArguments, output: Output) -> Result<()> {
+    // With this option, the client of an abandoned put would not disconnect.
+    arguments.store_arguments.allow_non_atomic_puts = false;
     let store = arguments.store_arguments.open_store().await?;
     let report = store.check_conformance().await.map_err(Error::from_open_failure)?;
     // A closed stdout must not hide the exit code of an unsafe store.

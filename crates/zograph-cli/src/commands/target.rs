@@ -31,6 +31,9 @@ pub(super) struct StoreArguments {
     /// Accept a store that applies If-Match to a missing key, which can hide the loss of commits
     #[arg(long, env = "ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", value_parser = BoolishValueParser::new(), global = true)]
     allow_unsafe_if_match: bool,
+    /// Accept MinIO, on which a killed committer can erase acknowledged commits
+    #[arg(long, env = "ZOGRAPH_ALLOW_NON_ATOMIC_PUTS", value_parser = BoolishValueParser::new(), global = true)]
+    pub(super) allow_non_atomic_puts: bool,
     /// Size of the cache of table blocks [default: an eighth of the memory that the threads need, and half of any more]
     #[arg(long, env = "ZOGRAPH_CACHE_MIB", global = true, value_name = "MIB")]
     cache_mib: Option<u32>,
@@ -50,6 +53,7 @@ impl StoreArguments {
         let options = StoreOptions {
             instance_credentials: self.instance_credentials,
             allow_unsafe_if_match: self.allow_unsafe_if_match,
+            allow_non_atomic_puts: self.allow_non_atomic_puts,
         };
         let store = Store::connect(self.get_store_url(), &options, Runtime::system()).await;
         store.map_err(Error::from_open_failure)

@@ -1,4 +1,4 @@
-//! Stores and their backups that the releases of format 2 wrote; see `write.sh` of each fixture.
+//! Stores and their backups that the releases of formats 2 and 3 wrote; see `write.sh` of each fixture.
 
 use std::path::Path;
 use std::process::Stdio;
@@ -100,6 +100,46 @@ async fn a_store_of_release_0_2_and_its_backup_give_their_recorded_answers() {
         assert_intact_with_tokens(store).await;
     };
     futures::join!(check_store(&store), check_store(&backup));
+}
+
+#[tokio::test]
+async fn a_store_of_format_3_and_its_backup_give_their_recorded_answers() {
+    let directory = copy_fixture("format-3-branches").await;
+    let [store, backup] = ["store", "backup"].map(|name| directory.path().join(name));
+    futures::join!(assert_recorded_answers(&store), assert_recorded_answers(&backup));
+
+    let bytes = std::fs::read(store.join("branch-heads/e/loading")).unwrap();
+    assert_eq!(Head::decode("loading", &bytes).unwrap().state.control.jobs.len(), 1);
+    let status = run_on_store(&store, &["status", "killed", "-b", "loading"]).await;
+    assert!(status.stdout.contains("not_committed"), "{status:?}");
+    run_on_store(&store, &["compact"]).await.into_json();
+    run_on_store(&store, &["gc", "--all-branches"]).await.into_json();
+    run_on_store(&store, &["backup", backup.to_str().unwrap()]).await.into_json();
+
+    let check_store = async |store: &Path| {
+        assert_recorded_answers(store).await;
+        query_rows(store, &[], "CREATE (:Note {text: 'new'})").await;
+        let fork = run_on_store(store, &["branch", "create", "finalized"]).await.into_json();
+        assert_eq!(fork["version"], 4);
+        // The full merges bring what the partial ones have left.
+        for source in ["agent/Fix 1", "nested"] {
+            run_on_store(store, &["merge", source]).await.into_json();
+        }
+        let totals = "MATCH (n:Note) WITH count(n) AS note_count \
+                      MATCH (f:File) WITH note_count, count(f) AS file_count \
+                      MATCH (a:File)-[c:Calls]->() RETURN note_count, file_count, a.size, count(c)";
+        assert_eq!(query_rows(store, &[], totals).await, json!([[9, 4, 6, 2]]));
+        assert_intact_with_tokens(store).await;
+    };
+    futures::join!(check_store(&store), check_store(&backup));
+}
+
+#[tokio::test]
+async fn the_release_number_is_that_of_the_changelog() {
+    let changelog = include_str!("../../../../CHANGELOG.md");
+    let release = changelog.lines().find_map(|line| line.strip_prefix("## ")).unwrap();
+    let version = run_command(&mut create_command(&["--version"]), "").await.into_text();
+    assert_eq!(version.trim(), format!("zograph {release}"));
 }
 
 /// Runs the commands of `answers.jsonl` on `store`, which is beside that file.

@@ -18,10 +18,11 @@ pub(crate) fn build_cluster_options(server_count: usize) -> ClusterOptions {
             .map(|name| std::env::var(name).unwrap_or("minioadmin".to_owned()));
         let prefix = format!("test-{:016x}", rand::random::<u64>());
         let mut location = StoreLocation::on_endpoint(&endpoint, &prefix, &key_id, &secret_key);
-        if let Ok(value) = std::env::var("ZOGRAPH_ALLOW_UNSAFE_IF_MATCH") {
-            let names =
-                ["ZOGRAPH_ALLOW_UNSAFE_IF_MATCH", "ZOGRAPH_DESTINATION_ALLOW_UNSAFE_IF_MATCH"];
-            location.variables.extend(names.map(|name| (name.to_owned(), value.clone())));
+        for option in ["ALLOW_UNSAFE_IF_MATCH", "ALLOW_NON_ATOMIC_PUTS"] {
+            if let Ok(value) = std::env::var(format!("ZOGRAPH_{option}")) {
+                let names = [format!("ZOGRAPH_{option}"), format!("ZOGRAPH_DESTINATION_{option}")];
+                location.variables.extend(names.map(|name| (name, value.clone())));
+            }
         }
         location
     });

@@ -23,14 +23,14 @@ pub(super) fn list_page(
         let result = if key.is_empty() || key.ends_with('/') {
             list_children(root, &key, prefix, start_after).map(|children| pending.extend(children))
         } else if objects.len() == limit {
-            return Ok(ListPage { objects, is_truncated: true });
+            return Ok(ListPage { objects, is_truncated: true, continuation_token: None });
         } else {
             read_object_info(root, key).map(|object| objects.push(object))
         };
         // The prefix may not exist, and an object may be deleted during the walk.
         result.or_else(|error| if is_missing(&error) { Ok(()) } else { Err(error) })?;
     }
-    Ok(ListPage { objects, is_truncated: false })
+    Ok(ListPage { objects, is_truncated: false, continuation_token: None })
 }
 
 /// Returns the children of `directory` that can hold a matching key, in descending order.

@@ -13,10 +13,10 @@ use super::credential_source::{CredentialSource, select_credential_source};
 use super::credentials::{CachedCredentials, Lifetime};
 use super::endpoints::resolve_bucket_url;
 use super::express::{SessionClient, SessionSource, build_session_request, is_directory_bucket};
-use super::http::{ConnectionSettings, SingleRequestClient};
+use super::http::{ConnectionSettings, Observations, SingleRequestClient};
 use super::variables::{DEFAULT_REGION, Variables, is_loopback};
 use crate::key::is_valid_key;
-use crate::{Result, StoreClock, StoreError, StoreOptions};
+use crate::{Result, StoreError, StoreOptions};
 
 /// Leaves room for the longest valid key within S3's limit of 1,024 bytes.
 const MAX_PREFIX_BYTES: usize = 255;
@@ -47,7 +47,7 @@ pub(super) fn build_client(
     bucket: &str,
     variables: impl IntoIterator<Item = (String, String)>,
     options: &StoreOptions,
-    clock: Arc<StoreClock>,
+    observations: Observations,
 ) -> Result<AmazonS3> {
     let variables = Variables::new(variables);
     let source = select_credential_source(&variables, options.instance_credentials)?;
@@ -83,8 +83,9 @@ pub(super) fn build_client(
         proxy,
         proxy_certificate: proxy_certificate.transpose()?,
         ca_bundle_path: variables.get_text("AWS_CA_BUNDLE"),
+        drains_conditional_puts: options.allow_non_atomic_puts,
     };
-    let client = SingleRequestClient::new(clock, &settings)?;
+    let client = SingleRequestClient::new(observations, &settings)?;
 
     // Signing hashes the whole body on the async thread. By default it is kept only where the
     // transport does not already protect the body.
@@ -149,7 +150,8 @@ fn create_credential_provider(
                 proxy: None,
                 ..settings
             };
-            let client = HttpClient::new(SingleRequestClient::new(Arc::default(), &settings)?);
+            let client =
+                HttpClient::new(SingleRequestClient::new(Observations::default(), &settings)?);
             (Arc::new(ContainerProvider { client, endpoint }), CONTAINER_LIFETIME)
         }
     };

@@ -5,6 +5,7 @@
 //! This client sends each request once and reports the exact status and S3 error code.
 
 use std::error::Error;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -19,6 +20,8 @@ use object_store::client::{
 use tokio::runtime;
 use tokio::time::Instant;
 
+use super::abandoned::{GET_DRAIN_TIMEOUT, PUT_DRAIN_TIMEOUT, drain_if_dropped};
+use super::minio::is_minio_response;
 use super::resolver::ShufflingResolver;
 use super::xml::{
     SUCCESSFUL_DELETION, find_element, is_complete_deletion, is_complete_listing,
@@ -69,19 +72,30 @@ pub(super) struct ConnectionSettings<'a> {
     /// Trusted in addition to the others.
     pub(super) proxy_certificate: Option<reqwest::Certificate>,
     pub(super) ca_bundle_path: Option<&'a str>,
+    /// Keeps the connection of a dropped conditional put open until the store has answered.
+    pub(super) drains_conditional_puts: bool,
+}
+
+/// What the headers of the store's responses have shown.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Observations {
+    pub(super) clock: Arc<StoreClock>,
+    pub(super) is_minio: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct SingleRequestClient {
-    clock: Arc<StoreClock>,
+    observations: Observations,
+    drains_conditional_puts: bool,
     pools: Arc<[(OnceLock<runtime::Id>, reqwest::Client); POOL_COUNT]>,
 }
 
 impl SingleRequestClient {
-    pub(super) fn new(clock: Arc<StoreClock>, settings: &ConnectionSettings) -> Result<Self> {
+    pub(super) fn new(observations: Observations, settings: &ConnectionSettings) -> Result<Self> {
         let create_pool = || Ok((OnceLock::new(), Self::build_client(settings)?));
         Ok(Self {
-            clock,
+            observations,
+            drains_conditional_puts: settings.drains_conditional_puts,
             pools: Arc::new([create_pool()?, create_pool()?, create_pool()?, create_pool()?]),
         })
     }
@@ -91,6 +105,16 @@ impl SingleRequestClient {
         let id = runtime::Handle::current().id();
         let pool = self.pools.iter().find(|(owner, _)| *owner.get_or_init(|| id) == id);
         &pool.unwrap_or(&self.pools[0]).1
+    }
+
+    /// Returns how long `request` continues after its caller has dropped it, if it does.
+    fn select_drain_timeout(&self, request: &HttpRequest) -> Option<Duration> {
+        if request.method() == reqwest::Method::GET {
+            return Some(GET_DRAIN_TIMEOUT);
+        }
+        let is_conditional =
+            ["if-match", "if-none-match"].iter().any(|name| request.headers().contains_key(*name));
+        (self.drains_conditional_puts && is_conditional).then_some(PUT_DRAIN_TIMEOUT)
     }
 
     fn build_client(settings: &ConnectionSettings) -> Result<reqwest::Client> {
@@ -175,12 +199,23 @@ impl HttpService for SingleRequestClient {
         // Requests for credentials use this client too, and have no such header.
         let is_store_request = request.headers().contains_key("x-amz-content-sha256");
         let request_start = Instant::now();
-        let response = match request.body().content_length() > UPLOAD_PART_BYTES {
-            true => upload_in_parts(self.select_pool(), request).await?,
-            false => self.select_pool().call(request).await?,
+        let (drain_timeout, client) =
+            (self.select_drain_timeout(&request), self.select_pool().clone());
+        let exchange = async move {
+            match request.body().content_length() > UPLOAD_PART_BYTES {
+                true => upload_in_parts(&client, request).await,
+                false => client.call(request).await,
+            }
         };
+        let response = match drain_timeout {
+            Some(drain_timeout) => drain_if_dropped(exchange, drain_timeout).await?,
+            None => exchange.await?,
+        };
+        if is_store_request && is_minio_response(response.headers()) {
+            self.observations.is_minio.store(true, Ordering::Relaxed);
+        }
         if is_store_request && let Some(response_ms) = parse_response_time(&response) {
-            self.clock.record_response_time(response_ms, request_start);
+            self.observations.clock.record_response_time(response_ms, request_start);
         }
         if response.status().is_success() && !is_listing && !is_batch_delete {
             return Ok(response);

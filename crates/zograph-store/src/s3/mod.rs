@@ -1,5 +1,6 @@
 //! The backend for S3 and compatible stores.
 
+mod abandoned;
 mod configuration;
 mod container;
 mod credential_source;
@@ -7,6 +8,7 @@ mod credentials;
 mod endpoints;
 mod express;
 mod http;
+mod minio;
 mod resolver;
 mod variables;
 mod xml;
@@ -23,7 +25,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, PutMode, PutResult, UpdateVersion};
 
-use self::http::{StatusError, find_status, iterate_sources};
+use self::http::{Observations, StatusError, find_status, iterate_sources};
 use crate::backend::{MAX_KEYS_PER_REQUEST, check_range};
 use crate::key::is_valid_key;
 use crate::{
@@ -64,10 +66,10 @@ const DENIAL_CODES: [&str; 7] = [
 pub struct S3Backend {
     client: AmazonS3,
     bucket: String,
-    clock: Arc<StoreClock>,
+    observations: Observations,
     /// Empty, or ending with `/`.
     prefix: String,
-    allows_unsafe_if_match: bool,
+    options: StoreOptions,
     is_versioned: AtomicBool,
     /// Some versions of Ceph compare the quotes of `If-Match` too.
     sends_unquoted_etags: AtomicBool,
@@ -81,15 +83,15 @@ impl S3Backend {
         options: &StoreOptions,
     ) -> Result<Self> {
         let (bucket, prefix) = configuration::parse_url(url)?;
-        let clock = Arc::<StoreClock>::default();
-        let client = configuration::build_client(bucket, variables, options, clock.clone())?;
+        let observations = Observations::default();
+        let client = configuration::build_client(bucket, variables, options, observations.clone())?;
         let (is_versioned, sends_unquoted_etags) = Default::default();
         Ok(Self {
             client,
-            clock,
+            observations,
             bucket: bucket.to_owned(),
             prefix,
-            allows_unsafe_if_match: options.allow_unsafe_if_match,
+            options: options.clone(),
             is_versioned,
             sends_unquoted_etags,
         })
@@ -187,6 +189,38 @@ impl S3Backend {
         Ok((objects.collect(), response.page_token.filter(|token| !token.is_empty())))
     }
 
+    async fn fetch_ordered_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+        token: Option<&str>,
+    ) -> Result<ListPage> {
+        let options = PaginatedListOptions {
+            offset: start_after.map(|key| format!("{}{key}", self.prefix)),
+            // With a small `limit`, a run of foreign keys would take a request for each.
+            max_keys: Some(if token.is_some() { MAX_KEYS_PER_REQUEST } else { limit }),
+            page_token: token.map(str::to_owned),
+            ..PaginatedListOptions::default()
+        };
+        let (listed_objects, next_token) = self.fetch_listing(prefix, options).await?;
+        let mut objects: Vec<ObjectInfo> = Vec::new();
+        for object in listed_objects {
+            let previous_key = objects.last().map(|last| last.key.as_str()).or(start_after);
+            if previous_key >= Some(&object.key) {
+                return Err(StoreError::configuration(format!(
+                    "the store does not list keys in order: {} follows {previous_key:?}",
+                    object.key
+                )));
+            }
+            objects.push(object);
+        }
+        let is_truncated = next_token.is_some() || objects.len() > limit;
+        objects.truncate(limit);
+        let continuation_token = next_token.filter(|_| objects.is_empty());
+        Ok(ListPage { objects, is_truncated, continuation_token })
+    }
+
     /// Converts a listed object, or skips one that this store cannot have written.
     fn convert_listed_object(&self, metadata: &ObjectMeta, prefix: &str) -> Option<ObjectInfo> {
         let key = metadata.location.as_ref().strip_prefix(&self.prefix)?;
@@ -218,7 +252,7 @@ impl UnorderedLister for S3Backend {
 #[async_trait]
 impl Backend for S3Backend {
     fn get_clock(&self) -> Arc<StoreClock> {
-        self.clock.clone()
+        self.observations.clock.clone()
     }
 
     fn is_versioned(&self) -> bool {
@@ -226,7 +260,15 @@ impl Backend for S3Backend {
     }
 
     fn allows_unsafe_if_match(&self) -> bool {
-        self.allows_unsafe_if_match
+        self.options.allow_unsafe_if_match
+    }
+
+    fn is_minio(&self) -> bool {
+        self.observations.is_minio.load(Ordering::Relaxed)
+    }
+
+    fn allows_non_atomic_puts(&self) -> bool {
+        self.options.allow_non_atomic_puts
     }
 
     fn switch_etag_syntax(&self) -> bool {
@@ -293,40 +335,23 @@ impl Backend for S3Backend {
         express::is_directory_bucket(&self.bucket).then_some(self)
     }
 
-    /// Sends a further request only when a truncated page is empty, which S3 allows.
     async fn list_page(
         &self,
         prefix: &str,
         start_after: Option<&str>,
         limit: usize,
     ) -> Result<ListPage> {
-        let mut options = PaginatedListOptions {
-            offset: start_after.map(|key| format!("{}{key}", self.prefix)),
-            max_keys: Some(limit),
-            ..PaginatedListOptions::default()
-        };
-        loop {
-            let (listed_objects, next_token) = self.fetch_listing(prefix, options.clone()).await?;
-            let mut objects: Vec<ObjectInfo> = Vec::new();
-            for object in listed_objects {
-                let previous_key = objects.last().map(|last| last.key.as_str()).or(start_after);
-                if previous_key >= Some(&object.key) {
-                    return Err(StoreError::configuration(format!(
-                        "the store does not list keys in order: {} follows {previous_key:?}",
-                        object.key
-                    )));
-                }
-                objects.push(object);
-            }
-            options.page_token = next_token;
-            let is_truncated = options.page_token.is_some() || objects.len() > limit;
-            if !objects.is_empty() || !is_truncated {
-                objects.truncate(limit);
-                return Ok(ListPage { objects, is_truncated });
-            }
-            // With a small `limit`, a run of foreign keys would take a request for each.
-            options.max_keys = Some(MAX_KEYS_PER_REQUEST);
-        }
+        self.fetch_ordered_page(prefix, start_after, limit, None).await
+    }
+
+    async fn continue_listing(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+        continuation_token: &str,
+    ) -> Result<ListPage> {
+        self.fetch_ordered_page(prefix, start_after, limit, Some(continuation_token)).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

@@ -42,3 +42,33 @@ async fn an_unavailable_store_is_an_error_and_not_a_defect() {
     let result = Store::new(backend, Runtime::seeded(2)).check_conformance().await;
     assert!(result.unwrap_err().is_transient());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_applies_an_abandoned_put_late_is_reported() {
+    let report =
+        check_backend(|backend| backend.defect = Some((true, Defect::AppliesAbandonedPut))).await;
+    let [problem] = &report.problems[..] else { panic!("{report:?}") };
+    assert!(problem.contains("whose client had disconnected"), "{problem}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_put_is_no_defect_and_takes_no_effect_after_the_check() {
+    let mut backend = FaultyBackend::new(Runtime::seeded(1), |_| Succeed(25));
+    backend.delayed_put_suffix = Some("/read-19").into();
+    let backend = Arc::new(backend);
+    let store = Store::open_backend(backend.clone(), Runtime::seeded(2)).await.unwrap();
+    let report = store.check_conformance().await.unwrap();
+    assert_eq!(report.problems, [""; 0]);
+    assert_eq!(report.latencies["put"].max_ms, 1000.0, "a second copy of the put was sent");
+    assert!(backend.memory.copy_objects().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_correct_store_that_fails_some_requests_has_no_problems() {
+    let runtime = Runtime::seeded(3);
+    let script =
+        move |_| if runtime.generate_u64().is_multiple_of(10) { Fail(5) } else { Succeed(25) };
+    let store =
+        Store::new(Arc::new(FaultyBackend::new(Runtime::seeded(1), script)), Runtime::seeded(2));
+    assert_eq!(store.check_conformance().await.unwrap().problems, [""; 0]);
+}

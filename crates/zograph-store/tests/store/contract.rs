@@ -188,7 +188,9 @@ async fn s3_backend_meets_the_contract_on_an_external_server() {
     };
     let open_store = async |url: &str| {
         let allow_unsafe_if_match = std::env::var_os("ZOGRAPH_ALLOW_UNSAFE_IF_MATCH").is_some();
-        let options = StoreOptions { allow_unsafe_if_match, ..Default::default() };
+        let allow_non_atomic_puts = std::env::var_os("ZOGRAPH_ALLOW_NON_ATOMIC_PUTS").is_some();
+        let options =
+            StoreOptions { allow_unsafe_if_match, allow_non_atomic_puts, ..Default::default() };
         let backend = S3Backend::new(url, create_variables(&endpoint), &options)?;
         Store::open_backend(Arc::new(backend), Runtime::system()).await
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::task::JoinHandle;
 use zograph_store::{
     Backend, ETag, ListPage, MemoryBackend, Object, Result, Runtime, Store, StoreClock, StoreError,
     SwapOutcome, TransferSize,
@@ -34,15 +35,21 @@ pub(crate) enum Defect {
     MatchesMissingKey,
     /// It ignores the condition after this many requests.
     IgnoresConditionAfter(u64),
+    /// If a client disconnects, it writes one latency later, with the condition tested at the start.
+    AppliesAbandonedPut,
 }
 
 pub(crate) struct FaultyBackend {
-    pub(crate) memory: MemoryBackend,
+    pub(crate) memory: Arc<MemoryBackend>,
     /// Applies to puts with `If-Match` (`true`) or `If-None-Match` (`false`).
     pub(crate) defect: Option<(bool, Defect)>,
     pub(crate) allows_unsafe_if_match: bool,
     /// Listings omit the keys with this suffix.
     pub(crate) unlisted_suffix: Option<&'static str>,
+    /// Each listing starts with this many empty truncated pages.
+    pub(crate) empty_page_count: u32,
+    /// The first put of a key with this suffix takes effect after a second, even if it is dropped.
+    pub(crate) delayed_put_suffix: parking_lot::Mutex<Option<&'static str>>,
     has_switched_syntax: AtomicBool,
     /// The time of the `Date` of each response, if responses have one.
     pub(crate) read_date_ms: Option<Box<dyn Fn() -> u64 + Send + Sync>>,
@@ -58,9 +65,11 @@ impl FaultyBackend {
         script: impl Fn(u64) -> Step + Send + Sync + 'static,
     ) -> Self {
         Self {
-            memory: MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000),
+            memory: Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000)),
             defect: None,
             unlisted_suffix: None,
+            empty_page_count: 0,
+            delayed_put_suffix: Default::default(),
             allows_unsafe_if_match: false,
             has_switched_syntax: AtomicBool::new(false),
             read_date_ms: None,
@@ -80,6 +89,14 @@ impl FaultyBackend {
             self.clock.record_response_time(read_date_ms() / 1000 * 1000, start);
         }
         step
+    }
+
+    fn spawn_put(&self, key: &str, bytes: Bytes, delay: Duration) -> JoinHandle<Result<()>> {
+        let (memory, key) = (self.memory.clone(), key.to_owned());
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            memory.put(&key, bytes).await
+        })
     }
 
     async fn run_step(&self) -> Result<()> {
@@ -110,6 +127,9 @@ impl Backend for FaultyBackend {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
+        if self.delayed_put_suffix.lock().take_if(|suffix| key.ends_with(*suffix)).is_some() {
+            return self.spawn_put(key, bytes, Duration::from_secs(1)).await.unwrap();
+        }
         self.run_step().await?;
         self.memory.put(key, bytes).await
     }
@@ -117,7 +137,10 @@ impl Backend for FaultyBackend {
     async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
         let get_etag = async || self.memory.get(key).await.ok().map(|object| object.etag);
         let was_true = get_etag().await.as_ref() == expected;
+        let late_put = (was_true && matches!(self.defect, Some((_, Defect::AppliesAbandonedPut))))
+            .then(|| self.spawn_put(key, bytes.clone(), Duration::from_millis(50)));
         let step = self.wait_for_step().await;
+        late_put.inspect(JoinHandle::abort);
         let failure = SwapOutcome::Unknown(StoreError::unavailable("injected failure"));
         let defect = self.defect.filter(|(is_if_match, _)| *is_if_match == expected.is_some());
         let condition = match defect.map(|(_, defect)| defect) {
@@ -164,7 +187,22 @@ impl Backend for FaultyBackend {
 
     /// Returns short pages, as S3 may.
     async fn list_page(&self, prefix: &str, after: Option<&str>, limit: usize) -> Result<ListPage> {
+        self.continue_listing(prefix, after, limit, "0").await
+    }
+
+    async fn continue_listing(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        token: &str,
+    ) -> Result<ListPage> {
         self.run_step().await?;
+        let page_index: u32 = token.parse().unwrap();
+        if page_index < self.empty_page_count {
+            let continuation_token = Some((page_index + 1).to_string());
+            return Ok(ListPage { objects: Vec::new(), is_truncated: true, continuation_token });
+        }
         let mut page = self.memory.list_page(prefix, after, limit.min(2)).await?;
         page.objects
             .retain(|it| self.unlisted_suffix.is_none_or(|suffix| !it.key.ends_with(suffix)));

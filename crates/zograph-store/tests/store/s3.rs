@@ -11,7 +11,7 @@ use zograph_store::{
     Backend, ETag, Runtime, S3Backend, Store, StoreError, StoreOptions, SwapOutcome, Task,
 };
 
-/// Returns `AWS_*` variables with the dummy keys that `scripts/with-minio` configures.
+/// Returns `AWS_*` variables with the dummy keys that `scripts/with-s3-server` configures.
 pub(crate) fn create_variables(endpoint: &str) -> Vec<(String, String)> {
     let variables = [
         ("AWS_ENDPOINT_URL", endpoint),
@@ -219,9 +219,13 @@ async fn a_listing_skips_empty_pages_and_foreign_keys() {
     let first = format_listing(&foreign_keys, trailer);
     let second = format_listing(&["db/data/a//", "db/data/b", "db/data/b/"], trailer);
     let server = MockServer::start([first, second]).await;
-    let page = server.create_backend().list_page("data/", None, 10).await.unwrap();
+    let backend = server.create_backend();
+    let page = backend.list_page("data/", None, 10).await.unwrap();
+    assert!(page.objects.is_empty() && page.is_truncated);
+    let token = page.continuation_token.unwrap();
+    let page = backend.continue_listing("data/", None, 10, &token).await.unwrap();
     assert_eq!(Vec::from_iter(page.objects.iter().map(|object| &object.key)), ["data/b"]);
-    assert!(page.is_truncated);
+    assert!(page.is_truncated && page.continuation_token.is_none());
     assert!(server.requests.lock()[1].contains("continuation-token=t"));
     assert!(server.requests.lock()[1].contains("max-keys=1000"));
 }

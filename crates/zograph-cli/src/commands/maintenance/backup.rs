@@ -31,6 +31,9 @@ pub(in crate::commands) struct BackupArguments {
     /// Accept a destination that applies If-Match to a missing key
     #[arg(long, env = "ZOGRAPH_DESTINATION_ALLOW_UNSAFE_IF_MATCH", value_parser = BoolishValueParser::new())]
     destination_allow_unsafe_if_match: bool,
+    /// Accept MinIO as the destination
+    #[arg(long, env = "ZOGRAPH_DESTINATION_ALLOW_NON_ATOMIC_PUTS", value_parser = BoolishValueParser::new())]
+    destination_allow_non_atomic_puts: bool,
 }
 
 pub(super) async fn run_backup(
@@ -46,6 +49,7 @@ pub(super) async fn run_backup(
     let options = StoreOptions {
         instance_credentials: arguments.destination_instance_credentials,
         allow_unsafe_if_match: arguments.destination_allow_unsafe_if_match,
+        allow_non_atomic_puts: arguments.destination_allow_non_atomic_puts,
     };
     let destination = connect_destination(&arguments.destination, &options).await?;
     let buffer_bytes = u64::from(arguments.buffer_mib) << 20;

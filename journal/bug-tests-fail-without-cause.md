@@ -1,0 +1,12 @@
+# Tests could fail without a fault of the system
+
+**Found by** a model audit of the tests. `test_simultaneous_forks_do_not_delay_commits` had failed on a busy machine; the others were found by reading.
+
+| Cause | Fix |
+|---|---|
+| Tests that measure time shared their cores with nine others | They have the marker `exclusive`, and CI runs them one at a time. Their limits are unchanged |
+| The benchmark asked once for the committer, and a busy server may not report its metrics within 1 s | It asks again for 30 s |
+| A server of another test could get the port of a killed one, to which clients still send | Each cluster of the benchmark has its own loopback address |
+| The fault tests ran on [MinIO](bug-two-heads-with-one-sequence-on-minio.md), and so skipped the brownout | They run on the emulator and on SeaweedFS |
+
+Not changed: a benchmark fails if the machine stalls for so long that no fault fits into its run, and `with-s3-server` frees its ports before the server binds them.

@@ -34,7 +34,9 @@ impl Graph<'_> {
 
     pub(crate) fn store_table(&mut self, table: TableSchema) {
         self.record_table_change(&table.name);
-        self.modify_schema().put_table(table);
+        if self.schema.find_table(&table.name).is_none_or(|stored| **stored != table) {
+            self.modify_schema().put_table(table);
+        }
     }
 
     /// Replaces the whole schema. The caller makes the trees match it.
@@ -47,7 +49,8 @@ impl Graph<'_> {
     /// Creates an empty table; a conflict if its name exists.
     pub fn create_table(&mut self, definition: &TableDefinition) -> Result<Arc<TableSchema>> {
         self.record_table_change(&definition.table);
-        let seed = self.transaction.get_seed();
+        // A table must not get the identity of one that this request has created and dropped.
+        let seed = self.transaction.get_seed().wrapping_add(self.dropped_table_count);
         self.modify_schema().add_seeded_table(definition, seed)?;
         if let Some(owner) = &definition.owner
             && self.declare_owner(&definition.table, owner)?
@@ -71,6 +74,7 @@ impl Graph<'_> {
         }
         self.record_table_change(name);
         self.modify_schema().remove_table(table.id);
+        self.dropped_table_count += 1;
         Ok(())
     }
 

@@ -10,12 +10,14 @@ use zograph_table::TreeId;
 
 use crate::{
     Identity, Schema, TableId, TableSchema, catalog_format_1,
+    empty_tables::EMPTY_TABLE_KEY_PREFIX,
     errors::{create_damaged_error, create_limit_exceeded_error},
     limits::{MAX_IDENTITY_COUNT, MAX_SCHEMA_BYTES},
 };
 
 /// The value is a 16-byte hash of the encoded schema, followed by the encoded schema.
 const SCHEMA_KEY: &[u8] = b"schema";
+const DEFINITION_KEY_PREFIX: &[u8] = b"table/";
 /// Starts an encoded schema of format 2. That of format 1 starts with its number of tables as a
 /// varint, which is never this large.
 const FORMAT_MARKER: [u8; 3] = [0xff, 0xff, 2];
@@ -39,12 +41,18 @@ static CACHE: LazyLock<Cache<u128, (Arc<Schema>, u64), EncodedSize>> =
 /// The key of a catalog row that is rewritten whenever the table's definition changes. Its value is
 /// empty if format 1 wrote it.
 pub(crate) fn encode_definition_key(table: TableId) -> Bytes {
-    [b"table/".as_slice(), &table.0.to_be_bytes()].concat().into()
+    [DEFINITION_KEY_PREFIX, &table.0.to_be_bytes()].concat().into()
 }
 
 impl Schema {
     /// The tree and the key of the row that holds the schema.
     pub const ROW_KEY: (TreeId, Bytes) = (CATALOG_TREE, Bytes::from_static(SCHEMA_KEY));
+
+    /// Whether the catalog row `key` only describes the schema and the rows of the tables, so that
+    /// a write of it has no effect of its own.
+    pub fn is_derived_key(key: &[u8]) -> bool {
+        key.starts_with(DEFINITION_KEY_PREFIX) || key.starts_with(EMPTY_TABLE_KEY_PREFIX)
+    }
 
     /// Reads the schema, which joins the read set of `transaction`.
     pub async fn read(transaction: &Transaction) -> Result<Arc<Self>> {
@@ -98,8 +106,8 @@ impl Schema {
         })
     }
 
-    /// Stores this schema in place of `previous`. The caller makes the trees match it.
-    pub fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
+    /// Encodes this schema, or fails if it exceeds a limit.
+    pub(crate) fn encode_within_limits(&self) -> Result<Vec<u8>> {
         let body = postcard::to_vec(&(FORMAT_MARKER, self)).map_err(|error| {
             create_damaged_error(format!("the schema cannot be encoded: {error}"))
         })?;
@@ -116,6 +124,12 @@ impl Schema {
             let message = format!("the encoded schema exceeds {MAX_SCHEMA_BYTES} bytes");
             return Err(create_limit_exceeded_error(message));
         }
+        Ok(body)
+    }
+
+    /// Stores this schema in place of `previous`. The caller makes the trees match it.
+    pub fn write(&self, previous: &Self, transaction: &mut Transaction) -> Result<()> {
+        let body = self.encode_within_limits()?;
         let stored = [&xxh3_128(&body).to_le_bytes(), body.as_slice()].concat();
         transaction.put(CATALOG_TREE, Bytes::from_static(SCHEMA_KEY), stored.into());
         self.write_released_names(previous, transaction);

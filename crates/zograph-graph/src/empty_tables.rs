@@ -15,8 +15,10 @@ use zograph_commit::{CATALOG_TREE, Result, Snapshot, Transaction};
 
 use crate::{Schema, TableId, TableSchema, run_concurrently};
 
+pub(crate) const EMPTY_TABLE_KEY_PREFIX: &[u8] = b"empty-table/";
+
 fn encode_empty_table_key(table: TableId) -> Bytes {
-    [b"empty-table/".as_slice(), &table.0.to_be_bytes()].concat().into()
+    [EMPTY_TABLE_KEY_PREFIX, &table.0.to_be_bytes()].concat().into()
 }
 
 /// If the evaluated `transaction` removes a tree, records the tables that have none.

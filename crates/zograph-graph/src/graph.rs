@@ -34,6 +34,9 @@ pub struct Graph<'a> {
     pub(crate) schema: Arc<Schema>,
     /// The stored schema, once `schema` has been modified.
     pub(crate) stored_schema: Option<Arc<Schema>>,
+    /// The schema at the end of the last statement that has modified it.
+    checked_schema: Option<Arc<Schema>>,
+    pub(crate) dropped_table_count: u64,
     /// Primary keys of the written edges and owned rows, whose endpoints and owners must exist.
     pub(crate) written_rows: Vec<(TableId, Bytes)>,
     /// Keys of the deleted nodes, which must have no edges and own no rows.
@@ -52,6 +55,8 @@ impl<'a> Graph<'a> {
             schema: Schema::read(transaction).await?,
             transaction,
             stored_schema: None,
+            checked_schema: None,
+            dropped_table_count: 0,
             written_rows: Vec::new(),
             deleted_nodes: Vec::new(),
             absent_deletions: Vec::new(),
@@ -64,6 +69,11 @@ impl<'a> Graph<'a> {
     /// Returns the schema, with this transaction's changes.
     pub fn schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    /// Returns whether [`Self::schema`] has changes of this transaction.
+    pub fn has_schema_changes(&self) -> bool {
+        self.stored_schema.is_some()
     }
 
     /// Returns the transaction, for reads of encoded entries.
@@ -338,11 +348,30 @@ impl<'a> Graph<'a> {
         }
     }
 
+    /// Checks the writes since the last call as [`Self::finish`] would, so that the next statement of a
+    /// transaction starts from a state that could be committed.
+    pub async fn finish_statement(&mut self) -> Result<()> {
+        if let Some(previous) = self.find_schema_before_statement() {
+            self.schema.check_owners(previous)?;
+            self.schema.encode_within_limits()?;
+            self.checked_schema = Some(Arc::clone(&self.schema));
+        }
+        self.check_constraints().await
+    }
+
+    /// Returns the schema at the start of the current statement, if that has modified it.
+    fn find_schema_before_statement(&self) -> Option<&Arc<Schema>> {
+        let previous = self.checked_schema.as_ref().or(self.stored_schema.as_ref());
+        previous.filter(|previous| !Arc::ptr_eq(previous, &self.schema))
+    }
+
     /// Checks the constraints, stores a changed schema, and returns the changed tables' names.
     pub async fn finish(mut self) -> Result<Vec<String>> {
+        if let Some(previous) = self.find_schema_before_statement() {
+            self.schema.check_owners(previous)?;
+        }
         self.check_constraints().await?;
         if let Some(previous) = &self.stored_schema {
-            self.schema.check_owners(previous)?;
             self.schema.write(previous, self.transaction)?;
             // The log keeps the names for ever, and a commit can create and drop any number.
             if self.changed_table_names.len() > 2 * MAX_TABLE_COUNT {

@@ -2,8 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use zograph_commit::{Branch, Node, NodeOptions, Result, UpgradeReport};
+use zograph_commit::{Branch, Error, ErrorCode, Node, NodeOptions, Result, UpgradeReport};
 use zograph_graph::Schema;
 use zograph_store::{Runtime, Store, StoreOptions, Task, boxed_future};
 
@@ -22,6 +23,7 @@ pub struct Database {
     pub(crate) job_wait_timeout: Option<Duration>,
     pub(crate) read_filter: Option<Arc<ReadFilter>>,
     row_rights: Option<Arc<FindRowRights>>,
+    pub(crate) credential_check: Option<Arc<CheckCredential>>,
 }
 
 /// Returns whether a branch, given by name, may be read.
@@ -30,12 +32,17 @@ type ReadFilter = dyn Fn(&str) -> bool + Send + Sync;
 /// Returns the rights on a branch, given by name, or `None` if its writes are unrestricted.
 type FindRowRights = dyn Fn(&str) -> Option<RowRights> + Send + Sync;
 
+/// Fails with `Unauthenticated` once the author has lost its rights.
+type CheckCredential = dyn Fn() -> BoxFuture<'static, Result<()>> + Send + Sync;
+
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 impl Database {
     /// Opens the database at `s3://bucket/prefix` or in a directory, and creates it if needed.
     #[boxed_future]
     pub async fn open(store_url: &str) -> Result<Self> {
         let store = Store::open(store_url, &StoreOptions::default(), Runtime::system()).await;
-        let store = store.map_err(zograph_commit::Error::from_open_failure)?;
+        let store = store.map_err(Error::from_open_failure)?;
         Self::from_store(store, NodeOptions::default()).await
     }
 
@@ -73,6 +80,7 @@ impl Database {
             job_wait_timeout: None,
             read_filter: None,
             row_rights: None,
+            credential_check: None,
         }
     }
 
@@ -109,6 +117,28 @@ impl Database {
         find_rights: impl Fn(&str) -> Option<RowRights> + Send + Sync + 'static,
     ) -> Self {
         Self { row_rights: Some(Arc::new(find_rights)), ..self }
+    }
+
+    /// Returns a handle that calls `check` before it submits a commit, and refuses the commit with its
+    /// error. A job that ends in a commit stops once that error is `Unauthenticated`.
+    #[must_use]
+    pub fn with_credential_check(
+        self,
+        check: impl Fn() -> BoxFuture<'static, Result<()>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { credential_check: Some(Arc::new(check)), ..self }
+    }
+
+    /// Waits until the [check of the credential](Self::with_credential_check) is `Unauthenticated`.
+    #[boxed_future]
+    pub async fn wait_for_revocation(&self) -> Error {
+        let Some(check) = &self.credential_check else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(CREDENTIAL_CHECK_INTERVAL).await;
+            if let Err(error @ Error { code: ErrorCode::Unauthenticated, .. }) = check().await {
+                return error;
+            }
+        }
     }
 
     /// Returns `None` if this handle's writes to `branch` are unrestricted.

@@ -63,12 +63,12 @@ impl CommitDetails {
 
     /// Returns the kind of the commit `entry`, and its attachment.
     pub(crate) fn decode_attachment(entry: &LogEntry) -> Result<(CommitKind, Option<&[u8]>)> {
-        Ok((Self::decode(entry)?.0.kind, split_attachment(&entry.details).0))
+        Ok((Self::decode(&entry.details)?.0.kind, split_attachment(&entry.details).0))
     }
 
     /// Also returns the metadata, which follows the details if there is any.
-    fn decode(entry: &LogEntry) -> Result<(Self, Metadata)> {
-        let encoded = split_attachment(&entry.details).1;
+    pub(crate) fn decode(details: &[u8]) -> Result<(Self, Metadata)> {
+        let encoded = split_attachment(details).1;
         match postcard::take_from_bytes(encoded) {
             _ if encoded.is_empty() => Ok(Default::default()),
             Ok((details, [])) => Ok((details, Metadata::new())),
@@ -93,7 +93,7 @@ pub(crate) fn format_time(time_ms: u64) -> String {
 }
 
 pub(crate) fn describe_commit(branch: &str, entry: LogEntry) -> Result<CommitInfo> {
-    let (CommitDetails { kind, tables, source }, metadata) = CommitDetails::decode(&entry)?;
+    let (CommitDetails { kind, tables, source }, metadata) = CommitDetails::decode(&entry.details)?;
     let (source, source_version) = source.map(|source| (source.branch, source.version)).unzip();
     Ok(CommitInfo {
         branch: branch.to_owned(),

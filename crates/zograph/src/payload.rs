@@ -11,11 +11,11 @@ use zograph_store::boxed_future;
 
 use crate::{
     CommitKind, Metadata, RowRights, branches, counts::attach_counts, history::CommitDetails, load,
-    query, rebase,
+    query, rebase, row_rights::list_written_keys,
 };
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum PayloadKind {
     Mutations = 1,
     Query = 2,
@@ -104,12 +104,20 @@ impl PayloadEvaluator {
         transaction: &mut Transaction,
     ) -> Result<Bytes> {
         let rights: RowRights = decode_payload(encoded_rights)?;
+        let body = strip_prefixes(payload)?;
+        let kind = PayloadKind::find(body.strip_prefix(&[PLAN_LAYOUT]).unwrap_or(body));
+        let earlier_writes = &list_written_keys(transaction);
         match self.evaluate(payload, transaction).await {
-            Ok(result) => rights.check_result(transaction).await.map(|()| result),
+            Ok(result) => {
+                rights.check_result(transaction, kind, earlier_writes).await.map(|()| result)
+            }
             // A statement that exceeds a limit would run again as a job, and be refused only at its end.
             Err(error) if error.code == ErrorCode::LimitExceeded => {
-                let refusal = rights.check_result(transaction).await.err();
+                let refusal = rights.check_result(transaction, kind, earlier_writes).await.err();
                 Err(refusal.filter(|refusal| refusal.code == ErrorCode::Forbidden).unwrap_or(error))
+            }
+            Err(error) if transaction.has_lease_request() => {
+                rights.restrict_lease(transaction).await.and(Err(error))
             }
             Err(error) => Err(error),
         }

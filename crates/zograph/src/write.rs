@@ -199,6 +199,10 @@ impl Database {
             Some(rights) => attach_row_rights(&payload, &rights),
             None => payload,
         };
+        // The preparation of a write can outlast the token that its request had.
+        if let Some(check) = &self.credential_check {
+            check().await.map_err(WriteError::Refused)?;
+        }
         let write_id = write_id.unwrap_or_else(|| self.generate_write_id());
         let author = self.author().map(str::to_owned);
         let write = Write {

@@ -260,3 +260,19 @@ async fn load_stays_within_its_memory_limit() {
         assert!(peak_mib <= 160, "{input} took {peak_mib} MiB");
     }
 }
+
+#[tokio::test]
+async fn a_token_limits_a_load_that_opens_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", "store"], arguments, input).await
+    };
+    run("commit", &format_tables()).await.into_text();
+    for (name, right, expected_exit_code) in [("reader", "read", 5), ("writer", "write", 0)] {
+        let token = run(&format!("token create {name} --{right} main --json"), "").await;
+        let token: serde_json::Value = serde_json::from_str(&token.into_text()).unwrap();
+        let arguments = format!("load ../Node=- --token {}", token["secret"].as_str().unwrap());
+        assert_eq!(run(&arguments, NODES).await.exit_code, Some(expected_exit_code));
+    }
+    assert!(run("log", "").await.into_text().contains("writer"));
+}

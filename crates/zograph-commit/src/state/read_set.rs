@@ -250,6 +250,13 @@ impl ReadSet {
         }
     }
 
+    /// Forgets the reads of the trees for which `is_kept` is false.
+    pub(crate) fn retain_trees(&mut self, is_kept: impl Fn(TreeId) -> bool) {
+        self.keys.retain(|read| is_kept(read.tree));
+        self.ranges.retain(|(tree, _)| is_kept(*tree));
+        self.filters.retain(|(tree, _)| is_kept(*tree));
+    }
+
     pub(crate) fn count_ranges(&self) -> usize {
         self.ranges.len()
     }

@@ -17,7 +17,7 @@ use super::gaps::Gaps;
 use super::prefetched::PrefetchedReads;
 use super::row_update::{MAX_UPDATE_COUNT, MAX_UPDATED_VALUE_BYTES, RowUpdate};
 use super::{GuardCheck, HeldMemory, Meter, Prefetcher, ReadSet, Snapshot, WriteFilter};
-use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, decode_row};
+use crate::format::{BulkEdit, Changes, CommitInfo, Edit, Record, SETTING_TREE, decode_row};
 use crate::{Error, ErrorCode, KeyGenerator, Result};
 
 /// The limit on what one commit produces: the keys and values that it writes to every tree, after
@@ -87,6 +87,8 @@ pub struct Transaction {
     writes: BTreeMap<TreeId, Rows>,
     written_bytes: usize,
     row_updates: Vec<RowUpdate>,
+    /// The keys of [`Self::put_setting`], each with the trees that it affects.
+    setting_subjects: BTreeMap<Bytes, Vec<TreeId>>,
     /// The layers of the trees that have bulk edits.
     edited_layers: BTreeMap<TreeId, Vec<Layer>>,
     pub(crate) edits: Vec<Edit>,
@@ -158,6 +160,7 @@ impl Transaction {
             writes: BTreeMap::new(),
             written_bytes: 0,
             row_updates: Vec::new(),
+            setting_subjects: BTreeMap::new(),
             edited_layers: BTreeMap::new(),
             edits: Vec::new(),
             commit: None,
@@ -513,6 +516,18 @@ impl Transaction {
         self.lease_duration = Some(duration);
     }
 
+    /// Limits a requested lease to the trees for which `may_lease` holds.
+    pub fn restrict_lease(&mut self, may_lease: impl Fn(TreeId) -> bool) {
+        if self.has_lease_request() {
+            self.update_read_set(|reads| reads.retain_trees(may_lease));
+        }
+    }
+
+    /// Whether [`Self::request_lease`] was called.
+    pub fn has_lease_request(&self) -> bool {
+        self.lease_duration.is_some()
+    }
+
     /// Takes the reads and the duration, if [`Self::request_lease`] was called.
     pub(crate) fn take_lease_request(&mut self) -> Option<Box<(ReadSet, Duration)>> {
         let duration = self.lease_duration?;
@@ -537,6 +552,17 @@ impl Transaction {
     /// Sets the value of `key`.
     pub fn put(&mut self, tree: TreeId, key: Bytes, value: Bytes) {
         self.write_entry(tree, key, Some(value), None);
+    }
+
+    /// Sets `key` of the settings, and declares that this affects only the user trees `subjects`.
+    pub fn put_setting(&mut self, key: Bytes, value: Bytes, subjects: Vec<TreeId>) {
+        self.setting_subjects.entry(key.clone()).or_default().extend(subjects);
+        self.put(SETTING_TREE, key, value);
+    }
+
+    /// The `subjects` of the setting `key`, or `None` unless [`Self::put_setting`] has written it.
+    pub fn find_setting_subjects(&self, key: &[u8]) -> Option<&[TreeId]> {
+        self.setting_subjects.get(key).map(Vec::as_slice)
     }
 
     /// Replaces the value of `key` in the user tree `tree` by the result of `compute_value`, or
@@ -689,6 +715,11 @@ impl Transaction {
     /// Sets the opaque details of the commit's log entry.
     pub fn set_log_details(&mut self, details: Bytes) {
         self.log_details = details;
+    }
+
+    /// Returns the details of [`Self::set_log_details`].
+    pub fn get_log_details(&self) -> &[u8] {
+        &self.log_details
     }
 
     /// Appends to the details of [`Self::set_log_details`].

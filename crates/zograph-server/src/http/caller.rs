@@ -131,6 +131,12 @@ impl Caller {
             let principal = principal.clone();
             database = database.with_row_rights(move |branch| principal.find_row_rights(branch));
         }
+        let (authenticator, credential) =
+            (self.0.state.authenticator.clone(), self.0.credential.clone());
+        database = database.with_credential_check(move || {
+            let (authenticator, credential) = (authenticator.clone(), credential.clone());
+            Box::pin(async move { authenticator.check_credential(&credential).await })
+        });
         database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 

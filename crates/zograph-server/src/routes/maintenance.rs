@@ -1,5 +1,6 @@
 //! Pins, jobs, retention, compaction, garbage collection and verification.
 
+use std::convert::Infallible;
 use std::sync::{Arc, LazyLock};
 
 use axum::http::StatusCode;
@@ -88,6 +89,17 @@ async fn authorize_job(
     Ok((database, job))
 }
 
+/// Cancels the job `job_id` once the token that has started it is revoked. It never returns.
+async fn cancel_after_revocation(database: &Database, job_id: &str) -> Infallible {
+    loop {
+        let cause = database.wait_for_revocation().await;
+        if database.cancel_job(job_id).await.is_ok() {
+            tracing::info!(%job_id, %cause, "job cancelled");
+            return std::future::pending().await;
+        }
+    }
+}
+
 /// Opens a job with `start`, and runs it in the background.
 async fn spawn_job<T: Send + 'static>(
     database: &Database,
@@ -102,9 +114,15 @@ async fn spawn_job<T: Send + 'static>(
     let reservation = reservation.map_err(zograph::Error::from)?;
     let job = start.await?;
     let accepted = JobAccepted { job_id: job.job_id().to_owned() };
+    let own_database = database.clone();
     let run_job = async move {
         let job_id = job.job_id().to_owned();
-        match job.run_to_end().await {
+        let outcome = tokio::select! {
+            biased;
+            outcome = job.run_to_end() => outcome,
+            never = cancel_after_revocation(&own_database, &job_id) => match never {},
+        };
+        match outcome {
             Ok(_) => tracing::info!(%job_id, "job succeeded"),
             Err(error) => tracing::warn!(%job_id, %error, "job failed"),
         }

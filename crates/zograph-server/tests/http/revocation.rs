@@ -473,3 +473,63 @@ async fn late_copy_of_a_creation_without_write_id_stores_no_token() {
     request_token(&second, "agent", None).await;
     assert!(list_token_names(&second).await.is_empty(), "the late copy created the token again");
 }
+
+/// Starts a job with the token `worker`, whose puts of files fail for longer than the delay of a
+/// revocation. `token_end` is `revocation`, `expiry` or `none`. Returns the service and the ended job.
+async fn run_job_past_token_end(path: &str, request: Value, token_end: &str) -> (Service, Value) {
+    let (backend, service, _) = open_two_services().await;
+    let rows = "UNWIND range(1, 11000) AS size CREATE (:File {path: toString(size), size: size})";
+    call_service(&service, "/v1/commit", json!({"mutations": [build_file_table()]}), None).await;
+    call_service(&service, "/v1/query", json!({ "query": rows }), None).await.into_success();
+    let expires_in_s = if token_end == "expiry" { 3 } else { 1000 };
+    let token = json!({"name": "worker", "grants": {"admin": ["*"]}, "expires_in_s": expires_in_s});
+    let token = call_service(&service, "/v1/tokens", token, None).await.into_success();
+    backend.set_failing_prefix(Some("data/"));
+    let end_token = async {
+        sleep(Duration::from_millis(200)).await;
+        let jobs = call_service(&service, "/v1/jobs", Value::Null, None).await.into_success();
+        if token_end == "revocation" {
+            revoke_token(&service, "worker").await;
+        }
+        sleep(REVOCATION_DELAY).await;
+        backend.set_failing_prefix(None);
+        sleep(Duration::from_secs(30)).await;
+        format!("/v1/jobs/{}", jobs["jobs"][0]["job_id"].as_str().unwrap())
+    };
+    let (_, job_path) =
+        tokio::join!(call_service(&service, path, request, token["secret"].as_str()), end_token);
+    let job = call_service(&service, &job_path, Value::Null, None).await.into_success();
+    (service, job)
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_of_a_revoked_or_expired_token_does_not_commit_and_can_be_resent() {
+    // The content is the base64 of "path\na\n".
+    let inputs = json!([{"table": "File", "name": "a.csv", "content": "cGF0aAphCg=="}]);
+    let update = "MATCH (f:File) SET f.size = 0";
+    for (path, request) in [
+        ("/v1/loads", json!({"write_id": "w", "mode": "replace", "inputs": inputs})),
+        ("/v1/query", json!({"write_id": "w", "query": update, "as_job": true})),
+        ("/v1/query", json!({"write_id": "w", "query": "CREATE INDEX ON File(size)"})),
+    ] {
+        let (_, job) = run_job_past_token_end(path, request.clone(), "none").await;
+        assert_eq!(job["version"], 4, "{job}");
+        for token_end in ["revocation", "expiry"] {
+            let (service, job) = run_job_past_token_end(path, request.clone(), token_end).await;
+            assert_eq!(job["error"]["code"], "unauthenticated", "{token_end}: {job}");
+            assert_eq!(get_version(&service).await, 3);
+            let secret = create_token(&service, "successor").await;
+            call_service(&service, path, request.clone(), Some(&secret)).await.into_success();
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(get_version(&service).await, 4);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_job_of_a_revoked_token_is_cancelled() {
+    for (token_end, expected_state) in [("none", "succeeded"), ("revocation", "failed")] {
+        let (_, job) = run_job_past_token_end("/v1/compact", json!({}), token_end).await;
+        assert_eq!(job["state"], expected_state, "{job}");
+    }
+}

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_formats::scip::ScipTable;
-use zograph_graph::{Schema, TableId};
+use zograph_graph::{Direction, Schema, TableId};
 use zograph_store::boxed_future;
-use zograph_table::KeyRange;
+use zograph_table::{KeyRange, TreeId};
 
 use super::kept_files::ImportScope;
 use crate::CommitKind;
@@ -76,10 +76,31 @@ impl ImportRecord {
     }
 
     /// Stores the record with `details` in the log entry of `transaction`.
-    pub(super) fn attach(&self, details: &CommitDetails, transaction: &mut Transaction) {
-        transaction.put(SETTING_TREE, self.encode_repository_key(), Bytes::new());
+    pub(super) async fn attach(
+        &self,
+        details: &CommitDetails,
+        transaction: &mut Transaction,
+    ) -> Result<()> {
+        let schema = Schema::read(transaction).await?;
+        // Only a job that has started reads the record.
+        let subjects = match self.file_keys.is_some() && transaction.count_write_jobs(1).await? > 0
+        {
+            true => list_import_trees(&schema, self.files),
+            false => vec![self.files.get_tree(Direction::Outgoing)],
+        };
+        transaction.put_setting(self.encode_repository_key(), Bytes::new(), subjects);
         details.attach_with(&encode_row(self), transaction);
+        Ok(())
     }
+}
+
+/// Lists the primary trees of the tables in which an import omits rows if it skips one of `files`.
+fn list_import_trees(schema: &Schema, files: TableId) -> Vec<TreeId> {
+    let name = schema.find_table_by_id(files).map_or("", |table| &table.name);
+    let prefix = name.strip_suffix(&ScipTable::File.format_name("")).unwrap_or_default();
+    let tables = ScipTable::ALL.iter().filter_map(|it| schema.find_table(&it.format_name(prefix)));
+    let trees = tables.map(|table| table.get_primary_tree());
+    trees.chain([files.get_tree(Direction::Outgoing)]).collect()
 }
 
 /// Lists those of the absent nodes `keys` that may be files in the log entry of `transaction`, which
@@ -95,7 +116,9 @@ pub(crate) async fn record_absent_deletions(
         schema.find_table_by_id(*id).is_some_and(|it| it.name.ends_with(&suffix))
     });
     if !keys.is_empty() && transaction.count_write_jobs(1).await? > 0 {
-        transaction.put(SETTING_TREE, IMPORT_KEY_PREFIX.into(), Bytes::new());
+        let tables = BTreeSet::from_iter(keys.iter().map(|(id, _)| *id));
+        let subjects = tables.into_iter().flat_map(|id| list_import_trees(&schema, id)).collect();
+        transaction.put_setting(IMPORT_KEY_PREFIX.into(), Bytes::new(), subjects);
         details.attach_with(&encode_row(&keys), transaction);
     }
     Ok(())

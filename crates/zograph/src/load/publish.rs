@@ -72,7 +72,9 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
     let details = CommitDetails::new(CommitKind::Load, names);
     match import {
-        Some(record) => ImportRecord { generation_columns, ..record }.attach(&details, transaction),
+        Some(record) => {
+            ImportRecord { generation_columns, ..record }.attach(&details, transaction).await?
+        }
         None => details.attach(transaction),
     }
     let result = serde_json::json!(result).to_string().into();

@@ -79,7 +79,7 @@ impl Database {
 }
 
 impl WriteJob {
-    /// Runs `work`, which must not publish, unless the job is aborted first.
+    /// Runs `work`, which must not publish, unless the job is aborted or its token revoked first.
     pub(crate) async fn prepare_write<T>(
         &self,
         work: impl Future<Output = Result<T>>,
@@ -88,6 +88,7 @@ impl WriteJob {
             biased;
             outcome = work => outcome,
             error = self.job.wait_for_abort() => Err(error),
+            error = self.database.wait_for_revocation() => Err(error),
         }
     }
 
@@ -143,7 +144,10 @@ impl WriteJob {
         let message =
             format!("the outcome of write {:?} is unknown: {error}", options.get_write_id());
         if is_closed {
-            match self.database.submit_write(options, payload).await {
+            // The write of a closed job can only be replayed, which needs no credential.
+            let mut database = self.database.clone();
+            database.credential_check = None;
+            match database.submit_write(options, payload).await {
                 Ok(receipt) => return Ok(receipt),
                 Err(WriteError::Refused(refusal)) if !refusal.code.is_fault() => return Err(error),
                 Err(_) => {}

@@ -1,5 +1,7 @@
 //! Every kind of write under row rights, as allowed and as refused.
 
+mod side_effects;
+
 use serde_json::{Value as Json, json};
 use zograph::load::{LoadMode, LoadOptions};
 use zograph::{Database, ErrorCode, Result, RowRights};

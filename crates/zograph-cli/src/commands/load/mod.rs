@@ -44,7 +44,8 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
     let is_scip = matches!(request.content, LoadContent::Scip(..));
     let if_missing = if is_scip { IfMissing::Create } else { IfMissing::Fail };
     let load = async {
-        match client.open_local_database(if_missing).await? {
+        // Only the HTTP API checks a token.
+        match client.open_local_database(if_missing).await?.filter(|_| !client.has_token()) {
             Some(database) => Ok(database.load(request).await?),
             None => upload::load_through_server(client, request).await,
         }

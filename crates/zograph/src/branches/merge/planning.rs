@@ -58,7 +58,10 @@ impl Merge {
             self.page.commits.check(&commits.each_ref().map(|it| (&it.0, it.1))).await?;
         }
         let (mut opened_states, mut plan) = self.start_plan(self.get_source_version()).await?;
-        let rights = database.find_row_rights(&self.options.branch).filter(|_| !self.is_dry_run);
+        // A dry run also serves a caller that may only read the branch.
+        let rights = database
+            .find_row_rights(&self.options.branch)
+            .filter(|rights| !self.is_dry_run || !rights.table_patterns.is_empty());
         // An adoption replaces every table, which row rights never allow.
         let may_adopt = may_adopt && rights.is_none();
         let mut is_adopting = may_adopt && self.should_adopt(&opened_states, &plan).await?;
@@ -92,6 +95,9 @@ impl Merge {
         ))
         .await?;
         if is_dry_run {
+            if let Some(rights) = &rights {
+                plan.outcome.tables.iter().try_for_each(|name| rights.check_table(name))?;
+            }
             return Ok((plan, side));
         }
         if !is_adopting && !plan.list_guarded_drops().is_empty() {

@@ -129,8 +129,7 @@ impl TransactionPayload<'_> {
                 return Err(create_mismatch_error(&rows, expected));
             }
         }
-        // The next statement must not meet a dangling edge.
-        graph.check_constraints().await?;
+        graph.finish_statement().await?;
         Ok(StoredResult(columns, rows, column_types.filter(|_| typed_results)))
     }
 }

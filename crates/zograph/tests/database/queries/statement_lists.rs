@@ -6,7 +6,7 @@ use zograph::query::TransactionResponse;
 use zograph::{Database, ErrorCode, Result};
 
 use super::get_rows;
-use crate::harness::{Harness, assert_error, parse, upsert_files};
+use crate::harness::{Harness, assert_error, parse, upsert, upsert_files};
 use crate::load::fixture::Cluster;
 
 async fn run_statements(database: &Database, statements: Json) -> Result<TransactionResponse> {
@@ -135,4 +135,37 @@ async fn concurrent_decisions_on_one_range_are_serialized() {
     assert!(join_all((0..12).map(take_ticket)).await.into_iter().sum::<u32>() > 0);
     let ranks = get_rows(&databases[1], "MATCH (t:Ticket) RETURN t.rank ORDER BY t.rank").await;
     assert_eq!(ranks, Json::from_iter((0..12).map(|rank| json!([rank]))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_statement_keeps_the_owners_of_owned_tables() {
+    let harness = Harness::create(5).await;
+    let teams = "CREATE NODE TABLE Team(id INT64 PRIMARY KEY)";
+    let setup = [
+        teams,
+        "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, team INT64, OWNED BY Team VIA team)",
+        "CREATE (:Team {id: 1}), (:Note {id: 1, team: 1})",
+    ];
+    for texts in [&["DROP TABLE Team", teams][..], &["DROP INDEX _owner ON Note"]] {
+        let statements = list_statements(&[&setup, texts].concat());
+        let result = run_statements(&harness.database, statements).await;
+        assert_error(result, ErrorCode::ConstraintViolation, "statements[3]");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commit_cannot_replace_a_new_table_of_owners() {
+    let harness = Harness::create(6).await;
+    harness.commit("main", json!([upsert("File", json!({"path": "a", "owner": "core"}))])).await;
+    let teams = json!({"op": "create_table", "table": "Team", "kind": "node", "primary_key": "name",
+        "columns": [{"name": "name", "type": "string"}]});
+    let mutations = json!([
+        teams,
+        upsert("Team", json!({"name": "core"})),
+        {"op": "set_owner", "table": "File", "owner": {"table": "Team", "column": "owner"}},
+        {"op": "drop_table", "table": "Team"},
+        teams,
+    ]);
+    let result = harness.try_commit("main", mutations).await;
+    assert_error(result, ErrorCode::ConstraintViolation, "owners cannot be dropped");
 }

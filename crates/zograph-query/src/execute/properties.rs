@@ -63,14 +63,8 @@ impl<'a> Execution<'a> {
         if let Some(properties) = &element.properties {
             entries = self.load_entries(&self.evaluate(properties, row).await?).await?;
         }
-        let is_nan = |value: &Value| matches!(value, Value::Float(float) if float.is_nan());
-        let never_matches =
-            |value: &Value| value.is_null() || value.as_elements().iter().any(is_nan);
-        if let Some((name, _)) = entries.iter().find(|(_, value)| is_merge && never_matches(value))
-        {
-            return Reason::MergeReadOwnWrites.fail(format!(
-                "MERGE cannot match or create the property {name:?} with null or NaN"
-            ));
+        if is_merge {
+            entries.iter().try_for_each(|(name, value)| check_merge_property(name, value))?;
         }
         let endpoints = element
             .endpoints
@@ -120,10 +114,26 @@ impl<'a> Execution<'a> {
                     ));
                 }
                 // A null property is an absent one, so the column keeps its default.
-                Some((position, value)) if !value.is_null() => values[position] = value,
+                Some((position, value)) if !value.is_null() => {
+                    // The conversion turns the string "NaN" into that float.
+                    if is_merge {
+                        check_merge_property(name, &Value::from_stored(value.clone())?)?;
+                    }
+                    values[position] = value;
+                }
                 _ => {}
             }
         }
         Ok((table, values))
     }
+}
+
+/// Fails if `value` equals no value, because `MERGE` would then create a row on every run.
+fn check_merge_property(name: &str, value: &Value) -> Result<()> {
+    let is_nan = |value: &Value| matches!(value, Value::Float(float) if float.is_nan());
+    if value.is_null() || value.as_elements().iter().any(is_nan) {
+        return Reason::MergeReadOwnWrites
+            .fail(format!("MERGE cannot match or create the property {name:?} with null or NaN"));
+    }
+    Ok(())
 }

@@ -138,7 +138,12 @@ impl<'a> Parser<'a> {
         }
         unquote_text(text).or_else(|offset| {
             let span = Span { start: span.start + prefix_length + offset, ..span };
-            let message = r"syntax error: invalid escape sequence; a backslash is written \\";
+            let message = match text[offset..].starts_with(r"\U") {
+                true => {
+                    r"syntax error: the escape sequence \U takes six hexadecimal digits, not eight"
+                }
+                false => r"syntax error: invalid escape sequence; a backslash is written \\",
+            };
             Reason::UnexpectedSyntax.fail_at(span, message)
         })
     }

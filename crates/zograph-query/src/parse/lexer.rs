@@ -152,6 +152,8 @@ fn decode_escape(text: &str) -> Option<(char, usize)> {
         b'n' => '\n',
         b'r' => '\r',
         b'f' => '\u{c}',
+        // GQL reads six digits, and openCypher 9 eight.
+        b'U' if parse_code(2, 8).and_then(char::from_u32).is_some() => return None,
         b'U' => return Some((char::from_u32(parse_code(2, 6)?)?, 8)),
         b'u' => {
             let second = parse_code(8, 4).filter(|_| text.get(6..8) == Some("\\u"));

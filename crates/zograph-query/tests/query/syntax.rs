@@ -102,3 +102,12 @@ async fn syntax_errors_name_what_was_expected_and_where() {
         );
     }
 }
+
+#[tokio::test]
+async fn an_escape_that_is_valid_with_six_and_with_eight_digits_is_refused() {
+    let mut session = Session::create(SCRIPT).await;
+    let error = session.get_error(r"RETURN '\U0001F600'").await;
+    assert!(error.message.contains("escape"), "{error}");
+    let text = r"RETURN '\U01F600', '\U01F60000', '\U0000e9s'";
+    assert_eq!(session.get_rows(text).await, json!([["\u{1F600}", "\u{1F600}00", "és"]]));
+}

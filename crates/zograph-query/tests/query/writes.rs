@@ -208,3 +208,18 @@ async fn a_repeated_set_of_an_equal_value_needs_no_further_memory() {
         RETURN f.generation, count(*)";
     assert_eq!(session.get_rows(query).await, json!([[2, 600]]));
 }
+
+#[tokio::test]
+async fn merge_refuses_a_string_that_its_column_converts_to_nan() {
+    let script =
+        "CREATE NODE TABLE Score(id INT64 PRIMARY KEY, x DOUBLE, xs DOUBLE[], name STRING);";
+    let mut session = Session::create(script).await;
+    for property in ["x: 'NaN'", "xs: ['NaN']"] {
+        let error = session.get_error(&format!("MERGE (:Score {{id: 1, {property}}})")).await;
+        assert!(error.message.contains("with null or NaN"), "{error}");
+    }
+    let merge = "MERGE (s:Score {id: 1, name: 'NaN', x: 'Infinity'}) RETURN s.name";
+    for _ in 0..2 {
+        assert_eq!(session.get_rows(merge).await, json!([["NaN"]]));
+    }
+}

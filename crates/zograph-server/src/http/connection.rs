@@ -140,7 +140,11 @@ impl Frontend {
         address: SocketAddr,
         close_token: CancellationToken,
     ) -> io::Result<()> {
-        let (stream, binding) = accept_stream(socket, self.tls.as_ref()).await?;
+        let (stream, binding) = tokio::select! {
+            biased;
+            result = accept_stream(socket, self.tls.as_ref()) => result?,
+            () = close_token.cancelled() => return Ok(()),
+        };
         let (activity, http1_request) = (Activity::default(), OnceLock::new());
         let stream: Box<dyn Stream> = Box::new(LingeringStream::new(stream, activity.clone()));
         let abort_signal = AbortSignal::default();

@@ -41,8 +41,11 @@ pub(crate) struct JsonBody {
 /// A response body that is JSON already.
 pub(crate) struct EncodedJson(pub(crate) Bytes);
 
-/// The parameters of the query string.
+/// The parameters of the query string, of a request that must have no body.
 pub(crate) struct Query<T>(pub(crate) T);
+
+/// The parameters of the query string, of a request whose handler reads the body.
+pub(crate) struct QueryBesideBody<T>(pub(crate) T);
 
 /// The parameters of the path.
 pub(crate) struct Path<T>(pub(crate) T);
@@ -216,7 +219,23 @@ impl IntoResponse for EncodedJson {
     }
 }
 
-impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for Query<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, ApiError> {
+        let (mut parts, body) = request.into_parts();
+        // Ignoring a body would ignore its branch, its write ID or its guard.
+        if !body.is_end_stream()
+            && !read_body(&Caller::from_extensions(&parts.extensions)?, body).await?.is_empty()
+        {
+            let message = "this endpoint takes its parameters in the query string, not in the body";
+            return Err(build_invalid_request(message).into());
+        }
+        Ok(Self(QueryBesideBody::from_request_parts(&mut parts, state).await?.0))
+    }
+}
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for QueryBesideBody<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, ApiError> {

@@ -14,7 +14,7 @@ use zograph::maintenance::JobAccepted;
 use zograph_commit::{Error, ErrorCode};
 
 use super::{ApiError, Caller, Json, JsonResult, OpenApiRouter, Query, Right, routes};
-use crate::http::extract::read_body;
+use crate::http::extract::{QueryBesideBody, read_body};
 
 /// A server runs this many loads at once, in up to this much memory each.
 const MAX_LOAD_COUNT: usize = 2;
@@ -35,7 +35,7 @@ pub(super) fn build_router() -> OpenApiRouter {
     responses((status = 200, description = "The part is durable", body = UploadedPart)))]
 async fn upload_part(
     caller: Caller,
-    Query(upload): Query<UploadId>,
+    QueryBesideBody(upload): QueryBesideBody<UploadId>,
     body: axum::body::Body,
 ) -> JsonResult<UploadedPart> {
     let database = caller.authorize_branch(Right::WriteRows, &upload.branch)?;

@@ -229,6 +229,24 @@ async fn tls_servers_answer_clients_and_forward_to_each_other() {
 }
 
 #[tokio::test]
+async fn an_unfinished_tls_handshake_does_not_delay_the_exit() {
+    let directory = tempfile::tempdir().unwrap();
+    let generated = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let path = directory.path().join("identity.pem");
+    std::fs::write(&path, generated.cert.pem() + &generated.signing_key.serialize_pem()).unwrap();
+    let tls = TlsIdentity::load_pem_files(&path, &path).ok();
+    let server = TestServer::start_with(create_store(), |options| options.tls = tls).await;
+    let address = server.url.strip_prefix("https://").unwrap();
+    let _silent_socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    // Connections are accepted in order, so the server has the silent one once this has failed.
+    assert!(server.build_request(Method::GET, "/readyz").send().await.is_err());
+    drop(server.stop_sender);
+    // The timeout of a handshake is 10 s.
+    let exit = tokio::time::timeout(std::time::Duration::from_secs(8), server.task);
+    exit.await.expect("the exit has waited for the handshake").unwrap();
+}
+
+#[tokio::test]
 async fn loopback_listener_requires_a_token_once_the_database_has_had_one() {
     let first = TestServer::start().await;
     let running = TestServer::start_with(first.store.clone(), |_| {}).await;

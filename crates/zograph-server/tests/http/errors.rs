@@ -90,3 +90,18 @@ async fn optional_fields_of_collections_and_queries_are_accepted_and_checked() {
     let query = json!({"query": "RETURN 1", "parameters": null, "version": null});
     assert_eq!(server.post_json("/v1/query", query).await.into_success()["rows"], json!([[1]]));
 }
+
+#[tokio::test]
+async fn an_endpoint_with_query_parameters_refuses_a_body() {
+    let server = TestServer::start().await;
+    let pin = server.post_json("/v1/pins", json!({})).await.into_success();
+    let release_path = format!("/v1/pins?pin_id={}", pin["pin_id"].as_str().unwrap());
+    for (method, path) in [(Method::GET, "/v1/log"), (Method::DELETE, &release_path)] {
+        let request = server.build_request(method, path).json(&json!({"branch": "other"}));
+        send_request(request).await.assert_error(400, "invalid_request", "not in the body");
+    }
+    assert_eq!(
+        server.get_json("/v1/pins").await.into_success()["pins"][0]["pin_id"],
+        pin["pin_id"]
+    );
+}

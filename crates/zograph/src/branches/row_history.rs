@@ -166,7 +166,10 @@ impl Database {
         let mut entry = None;
         row.has_table &= new.find_table(row.table).is_some();
         if let Some(pair) = pairs.iter().find(|pair| row.is_in_pair(pair, key)) {
-            if let Some(rows) = pair.decode_change(&row.key, pair.read_values(&row.key).await?)? {
+            let [old_value, new_value] = pair.read_values(&row.key).await?;
+            // A table that replaced the dropped one has since been renamed, and has its own history.
+            let new_value = new_value.filter(|_| row.has_table);
+            if let Some(rows) = pair.decode_change(&row.key, [old_value, new_value])? {
                 budget.charge(&rows)?;
                 budget.charge_bytes(commit.estimate_bytes())?;
                 let change = pair.describe_change(&row.key, rows)?;

@@ -191,3 +191,21 @@ async fn feed_of_one_table_equals_the_filtered_feed() {
     let unfiltered = get_changes(json!({"cursor": page.next_cursor})).await;
     assert_error(unfiltered, zograph::ErrorCode::InvalidRequest, "cursor");
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_of_a_new_table_omits_a_table_that_was_renamed_from_its_name() {
+    let (harness, _) = create_harness().await;
+    let drop = json!({"op": "drop_table", "table": "File"});
+    for mutations in [
+        json!([drop, create_files("File"), upsert_file("a", 2), upsert_file("new", 3)]),
+        json!([{"op": "rename_table", "table": "File", "new_name": "Archive"}]),
+        json!([create_files("File")]),
+    ] {
+        harness.commit("main", mutations).await;
+    }
+    for (path, expected) in [("a", json!([[1, null], [null, 1]])), ("new", json!([]))] {
+        let request = parse(json!({"table": "File", "key": {"path": path}}));
+        let history = to_json(harness.database.get_row_history(request).await.unwrap());
+        assert_eq!(list_sizes(&history["changes"]), expected);
+    }
+}

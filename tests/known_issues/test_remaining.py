@@ -55,7 +55,12 @@ def send_key_query(server):
     return server.send_request("POST", "/v1/query", query=query)
 
 
-async def test_delayed_swap_does_not_replace_lost_head(cluster):
+@pytest.mark.parametrize(
+    "options",
+    [(), pytest.param(("--allow-unsafe-if-match",), marks=pytest.mark.known_issue)],
+    ids=["default", "allowed"],
+)
+async def test_delayed_swap_does_not_replace_lost_head(cluster, options):
     """The store applies `If-Match` to a missing key, like MinIO 2025-01-20. The control is S3."""
     emulator = await cluster.start_emulator()
     delays_swaps, delayed_swaps = False, asyncio.Queue()
@@ -75,10 +80,11 @@ async def test_delayed_swap_does_not_replace_lost_head(cluster):
 
     store_port = await cluster.start_proxy(delay_swap)
     try:
-        server = await cluster.start_server(store_port=store_port)
+        server = await cluster.start_server(*options, store_port=store_port)
     except ChildProcessError as error:
-        is_expected = not cluster.is_control and "--allow-unsafe-if-match" in str(error)
-        check_behavior(is_expected, str(error))
+        if options or cluster.is_control:
+            raise
+        check_behavior("--allow-unsafe-if-match" in str(error), str(error))
         server = await cluster.start_server("--allow-unsafe-if-match", store_port=store_port)
         await server.commit_mutations(create_table("Item"))
         return
@@ -89,13 +95,13 @@ async def test_delayed_swap_does_not_replace_lost_head(cluster):
     await server.kill_process()
     delays_swaps = False
 
-    server = await cluster.start_server(store_port=store_port)
+    server = await cluster.start_server(*options, store_port=store_port)
     await server.commit_mutations(create_upsert("Item", 1))
     await server.stop_process()
     require_status(await emulator.send_raw("DELETE", HEAD_PATH))
     await apply_request(swap)
     try:
-        response = await send_key_query(await cluster.start_server(store_port=store_port))
+        response = await send_key_query(await cluster.start_server(*options, store_port=store_port))
     except ChildProcessError as error:
         check_behavior("heads/main" in str(error), str(error))
     else:

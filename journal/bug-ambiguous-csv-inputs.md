@@ -8,4 +8,4 @@ These are known issues. Each could be fixed only as far as its bytes differ from
 | A row of totals | No. `name,size\na,1\nb,2\nTotal,3` is also the export of a table with a row named `Total`, which must load. A total whose key is empty, or whose label does not fit its column, is refused | Open |
 | A foreign value in the form of the formula escape | No. `id\n"'=1+1 \t"\n` is byte for byte the export of the value `=1+1`, and existing exports must load without options. Without the quotes, it is that export after another program has rewritten it | Open; `--exact-text` keeps it. Removing the escape only from quoted fields was [tried and undone](bug-rewritten-export-keeps-formula-escape.md) |
 
-No reader can fix these, so they are now limits in the manual, and their three tests, which could never pass, are deleted.
+No reader can fix these, so they are limits in the manual. `tests/known_issues/test_ambiguous_inputs.py` has an expected failure for each.

@@ -11,6 +11,6 @@ rows with the texts `"`, `hello`, `there`, `"` and `end` loaded as two, with no 
 | **Refuse a record whose lines are also valid rows without quoting** | Chosen. Only records with a quoted field are parsed twice |
 
 A quoted column name, `""` and a doubled quote within one line count as evidence of a quoting writer. `"""text"""` does not, since it is a Python docstring.
-Files with `,` or `;` are always read as RFC 4180, because an export must load without options. A file with one column is judged by its name.
+Files with `,` or `;` have [a narrower rule](bug-unquoted-csv-loses-rows.md). A file with one column is judged by its name.
 
 The first version required every line of the record to be a valid row. A model tester showed that one short row between the quotes then hid the loss, so only the first and last lines count.

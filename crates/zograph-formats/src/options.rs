@@ -76,7 +76,7 @@ pub struct ReadOptions {
     // Stored digests hash these options, and predate this one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub exact_text: bool,
-    /// CSV: by default `double`, but a record with tabs or `|` that is valid either way is refused.
+    /// CSV: by default `double`, but a record whose quotes may also be text is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quoting: Option<Quoting>,
 }

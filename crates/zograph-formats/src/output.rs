@@ -17,7 +17,7 @@ pub struct WriteOptions {
     pub format: Format,
     /// CSV: escapes a formula with only an apostrophe, which a load needs the same option to remove.
     pub escape_formulas: bool,
-    /// CSV: escapes nothing, although a spreadsheet would evaluate some text.
+    /// CSV: omits the default escape, although a spreadsheet would evaluate some text.
     pub exact_text: bool,
 }
 

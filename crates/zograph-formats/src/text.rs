@@ -103,7 +103,12 @@ impl TextReader {
         loop {
             let is_skipped = reader.line_number <= options.skip_lines;
             let line = reader.peek_line()?;
-            if line.is_empty() || !(is_skipped || line.trim_ascii().is_empty()) {
+            // Without a header, the CSV reader decides on a blank line that has the fields of a row.
+            let has_delimiter = |delimiter| line.iter().any(|&byte| char::from(byte) == delimiter);
+            let may_be_row = options.no_header
+                && (target.table.columns.len() == 1
+                    || options.delimiter.is_some_and(has_delimiter));
+            if line.is_empty() || !(is_skipped || (line.trim_ascii().is_empty() && !may_be_row)) {
                 return Ok(reader);
             }
             reader.skip_line()?;

@@ -29,7 +29,7 @@ fn needs_apostrophe(text: &str) -> bool {
 pub(crate) struct FormulaEscape {
     /// The escape is only the apostrophe.
     pub(crate) escape_formulas: bool,
-    /// Nothing is escaped.
+    /// The escape with a suffix is not used. With `escape_formulas`, that is the form of 0.1.0.
     pub(crate) exact_text: bool,
 }
 
@@ -37,7 +37,7 @@ impl FormulaEscape {
     /// Returns the prefix and the suffix that `text` needs, if any.
     pub(super) fn select_affixes(self, text: &str) -> Option<[&'static str; 2]> {
         if self.exact_text {
-            None
+            (self.escape_formulas && needs_apostrophe(text)).then_some(["'", ""])
         } else if self.escape_formulas && needs_apostrophe(text) && !text.ends_with(ESCAPE_SUFFIX) {
             Some(["'", ""])
         } else if needs_escape(text) || (self.escape_formulas && needs_apostrophe(text)) {
@@ -49,10 +49,8 @@ impl FormulaEscape {
 
     /// Reverses [`Self::select_affixes`].
     pub(super) fn unescape_text(self, text: &str) -> &str {
-        let Some(unprefixed) = text.strip_prefix('\'').filter(|_| !self.exact_text) else {
-            return text;
-        };
-        match unprefixed.strip_suffix(ESCAPE_SUFFIX) {
+        let Some(unprefixed) = text.strip_prefix('\'') else { return text };
+        match unprefixed.strip_suffix(ESCAPE_SUFFIX).filter(|_| !self.exact_text) {
             Some(content) if self.select_affixes(content).is_some() => content,
             _ if self.escape_formulas && needs_apostrophe(unprefixed) => unprefixed,
             _ => text,

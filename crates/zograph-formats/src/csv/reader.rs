@@ -1,5 +1,6 @@
 //! Reads the header and the typed rows of a CSV file.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use zograph_commit::Result;
@@ -152,16 +153,18 @@ impl Layout {
         if !fields.iter().all(is_blank) {
             return self.parse_row(record, fields, row).map(|()| true);
         }
-        // A blank record is also a valid row if the file leaves its whole key to the load.
-        let has_key = (0..self.target.table.key_column_count)
-            .any(|position| !self.omitted_positions.contains(&position));
-        if has_key || self.parse_row(record, fields, row).is_err() {
+        // A blank record is also a valid row if its key is generated, or consists of white space.
+        if self.parse_row(record, fields, row).is_err() {
             return Ok(false);
         }
-        Err(create_invalid_request_error(
+        let has_null_key = row[..self.target.table.key_column_count].iter().any(Value::is_null);
+        Err(create_invalid_request_error(if has_null_key {
             "the line has no values, so it may be blank or a row of nulls with a generated key; \
-             remove it, or write its nulls as NA and pass --null-value NA",
-        ))
+             remove it, or write its nulls as NA and pass --null-value NA"
+        } else {
+            "the line has only white space, so it may be blank or a row with such a key; remove \
+             it, or quote its values"
+        }))
     }
 
     fn parse_row(&self, record: &str, fields: &[Field<'_>], row: &mut Row) -> Result<()> {
@@ -200,13 +203,29 @@ impl Layout {
         Ok(())
     }
 
-    /// Refuses a valid `record` whose first and last lines are valid rows if its quotes are text.
-    /// Many programs write tabs or `|` without quoting, whereas `,` and `;` imply RFC 4180.
-    fn check_quoting(&self, record: &str, fields: &[Field<'_>]) -> Result<()> {
+    /// Returns whether the file is of a kind whose writers usually follow RFC 4180. Many programs
+    /// write tabs or `|` without quoting.
+    fn implies_quoting(&self) -> bool {
         // A file with one column shows no delimiter, so only its name tells that it is not CSV.
         let is_plain_list = self.positions.len() == 1 && self.target.locator.has_text_extension();
-        if self.is_quoting_known || (b",;".contains(&self.dialect.delimiter) && !is_plain_list) {
-            return Ok(());
+        b",;".contains(&self.dialect.delimiter) && !is_plain_list
+    }
+
+    /// Returns whether the first and last lines of the valid `record` are also valid rows if its
+    /// quotes are text. Where the file [implies quoting](Self::implies_quoting), only a record that
+    /// would lose rows counts.
+    fn has_ambiguous_quotes(&self, record: &str, fields: &[Field<'_>]) -> bool {
+        if self.is_quoting_known || !fields.iter().any(|field| field.is_quoted) {
+            return false;
+        }
+        if self.implies_quoting() {
+            // An export writes a record of several lines in this form.
+            let is_fully_quoted = fields.len() > 1
+                && fields[0].is_quoted
+                && fields.iter().all(|field| field.is_quoted || field.text.is_empty());
+            if is_fully_quoted || !record.as_bytes().contains(&self.dialect.terminator) {
+                return false;
+            }
         }
         // `""` and a doubled quote within one line come from a quoting writer, unlike `"""text"""`.
         let may_be_text = |field: &Field<'_>| {
@@ -215,19 +234,17 @@ impl Layout {
             !field.text.is_empty()
                 && (!has_doubled_quote || field.text.as_bytes().contains(&self.dialect.terminator))
         };
-        if !fields.iter().filter(|field| field.is_quoted).any(may_be_text) {
-            return Ok(());
-        }
         // A line in between may be a faulty row, so it is no evidence of quoting.
         let mut lines = record.split(char::from(self.dialect.terminator));
         let mut outer_lines = [lines.next(), lines.next_back()].into_iter().flatten();
-        if outer_lines.any(|line| self.parse_without_quoting(line).is_err()) {
-            return Ok(());
-        }
-        Err(create_invalid_request_error(format!(
-            "the quotes in {} may enclose a field or be text; pass --quoting double or --quoting none",
-            quote_excerpt(record)
-        )))
+        fields.iter().filter(|field| field.is_quoted).any(may_be_text)
+            && outer_lines.all(|line| self.parse_without_quoting(line).is_ok())
+    }
+
+    /// Returns whether the file implies quoting, and a line of its `text` is invalid without.
+    fn requires_quoting(&self, text: &str) -> bool {
+        let mut lines = text.split(char::from(self.dialect.terminator));
+        self.implies_quoting() && lines.any(|line| self.parse_without_quoting(line).is_err())
     }
 
     fn parse_without_quoting(&self, line: &str) -> Result<bool> {
@@ -290,6 +307,7 @@ impl Chunk for CsvChunk {
         let text = self.text.get_text(&target.locator)?;
         let mut tokenizer = Tokenizer::new(*dialect, text, self.text.first_line_number);
         let (mut fields, mut row) = (Vec::new(), target.create_default_row());
+        let requires_quoting = LazyCell::new(|| self.layout.requires_quoting(text));
         loop {
             let line_number = tokenizer.line_number;
             let locate = |error| target.locator.locate_error(line_number, error);
@@ -298,7 +316,13 @@ impl Chunk for CsvChunk {
             };
             let reservation = target.memory.reserve_record(record);
             if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
-                self.layout.check_quoting(record, &fields).map_err(locate)?;
+                if self.layout.has_ambiguous_quotes(record, &fields) && !*requires_quoting {
+                    return Err(locate(create_invalid_request_error(format!(
+                        "the quotes in {} may enclose a field or be text; pass --quoting double \
+                         or --quoting none",
+                        quote_excerpt(record)
+                    ))));
+                }
                 sink(line_number, &row, omitted_positions).map_err(locate)?;
             }
             if reservation.is_some() {

@@ -3,7 +3,7 @@
 use std::fmt::Write as _;
 use std::io::{self, Write};
 
-use zograph_graph::{Row, TableSchema, Value};
+use zograph_graph::{ColumnType, Row, ScalarType, TableSchema, Value};
 
 use super::{FormulaEscape, needs_quotes};
 use crate::output::TableWriter;
@@ -32,8 +32,11 @@ impl<W: Write> CsvWriter<W> {
         let mut writer = Self { unquoted_names, escape, escaped_count: 0, formatted, output };
         for (position, column) in table.columns.iter().enumerate() {
             let name = column.name.as_str();
-            let is_quoted =
-                position == 0 && FORMAT_SIGNATURES.iter().any(|prefix| name.starts_with(prefix));
+            // In a single column of text, only the header can show that quotes enclose fields.
+            let is_text_list = table.columns.len() == 1
+                && column.column_type == ColumnType::Scalar(ScalarType::String);
+            let is_quoted = is_text_list
+                || position == 0 && FORMAT_SIGNATURES.iter().any(|prefix| name.starts_with(prefix));
             writer.write_delimiter(position)?;
             writer.write_field(name, escape.select_affixes(name), is_quoted)?;
             writer.unquoted_names.push((!is_quoted).then(|| name.to_owned()));
@@ -44,6 +47,8 @@ impl<W: Write> CsvWriter<W> {
 
     fn write_record(&mut self, row: &[Value]) -> io::Result<()> {
         let mut formatted = std::mem::take(&mut self.formatted);
+        // With unquoted values, each of these lines could also be a row of a file without quoting.
+        let has_several_lines = row.iter().filter_map(Value::as_str).any(|it| it.contains('\n'));
         for (position, value) in row.iter().enumerate() {
             self.write_delimiter(position)?;
             let text = match value {
@@ -58,7 +63,8 @@ impl<W: Write> CsvWriter<W> {
             // The sign of a number is not a formula, but Base64 may start with a plus.
             let is_text = matches!(value, Value::String(_) | Value::Bytes(_));
             let affixes = self.escape.select_affixes(text).filter(|_| is_text);
-            self.write_field(text, affixes, self.unquoted_names[position].as_ref() == Some(text))?;
+            let equals_name = self.unquoted_names[position].as_ref() == Some(text);
+            self.write_field(text, affixes, has_several_lines || equals_name)?;
         }
         self.formatted = formatted;
         self.output.write_all(b"\n")

@@ -1,6 +1,8 @@
 //! Files whose quotes may be text, as in the TSV of `awk`, `mysql --batch` and PostgreSQL's `COPY`.
 
 use serde_json::{Value as Json, json};
+use zograph_formats::{Format, create_table_writer};
+use zograph_graph::Value;
 
 use crate::*;
 
@@ -44,7 +46,7 @@ fn neither_one_column_nor_a_faulty_row_hides_the_ambiguity() {
         read_rows(&table, input)
     };
     assert!(read_words("words.tsv").unwrap_err().message.contains("--quoting none"));
-    assert_eq!(read_words("words.csv").unwrap().len(), 1);
+    assert!(read_words("words.csv").unwrap_err().message.contains("--quoting none"));
 }
 
 #[test]
@@ -57,8 +59,52 @@ fn unambiguous_quoting_needs_no_option() {
         ("id\ttext\n1\t\"\"\n", ""),
         ("id\ttext\n\"1\"\t\"a\"\n", "a"),
         ("\"id\"\t\"text\"\n1\t\"a\"\n", "a"),
-        ("id,text\n1,\"a\n2,b\"\n", "a\n2,b"),
+        ("id,text\n1,\"a\"\n", "a"),
+        ("id,text\n1,\"a\nb\"\n", "a\nb"),
+        ("id,text\n1,\"a\nb\n2,c\"\n", "a\nb\n2,c"),
+        ("id,text\n\"1\",\"a\n2,b\"\n", "a\n2,b"),
+        ("\"id\",text\n1,\"a\n2,b\"\n", "a\n2,b"),
     ] {
         assert_eq!(read_texts(content, json!({})).unwrap(), [expected]);
+    }
+}
+
+#[test]
+fn no_delimiter_loses_the_rows_between_two_quotes() {
+    for (delimiter, line_end) in [(',', "\n"), (',', "\r\n"), (';', "\n"), (';', "\r")] {
+        for texts in [&["\"", "hello", "there", "\"", "end"][..], &["\"a", "b\"\"", "c\""]] {
+            let format_line = |(id, text)| format!("{id}{delimiter}{text}{line_end}");
+            let lines: String = texts.iter().enumerate().map(format_line).collect();
+            let content = format!("id{delimiter}text{line_end}{lines}");
+            let error = read_texts(&content, json!({})).unwrap_err();
+            assert!(error.message.contains("--quoting none"), "{error}");
+            assert_eq!(read_texts(&content, json!({"quoting": "none"})).unwrap(), texts);
+        }
+    }
+}
+
+#[test]
+fn a_record_that_is_invalid_without_quoting_decides_for_the_others() {
+    let texts = read_texts("id,text\n1,\"a\n2,b\"\n3,\"c,d\"\n", json!({}));
+    assert_eq!(texts.unwrap(), ["a\n2,b", "c,d"]);
+}
+
+#[test]
+fn an_export_whose_text_resembles_rows_needs_no_option() {
+    let text = Value::from("a,\nb,");
+    for row in [
+        vec![Value::from("a\nb")],
+        vec!["key".into(), "a\nb,c".into()],
+        vec![text.clone(), Value::Null],
+        vec![text.clone(), text],
+    ] {
+        let table = define_table(&[("key", "string"), ("text", "string?")][..row.len()]);
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let output = file.reopen().unwrap();
+        let mut writer = create_table_writer(table.clone(), Format::Csv.into(), output).unwrap();
+        let rows = [row];
+        writer.write_rows(&rows).unwrap();
+        writer.finish().unwrap();
+        assert_eq!(read_rows(&table, Input::from_path(file.path())).unwrap(), rows);
     }
 }

@@ -201,6 +201,7 @@ fn parse_inputs(
                 list_exported_files(Path::new(argument), resources)?;
             let options = ReadOptions {
                 format: Some(format),
+                quoting: (format == Format::Csv).then_some(Quoting::Double),
                 escape_formulas,
                 exact_text,
                 ..options.clone()

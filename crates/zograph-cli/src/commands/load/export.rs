@@ -69,8 +69,8 @@ struct Manifest {
     version: u64,
     format: Format,
     escape_formulas: bool,
-    #[serde(default)]
-    exact_text: bool,
+    /// Absent in an export of 0.1.0, which had no default escape.
+    exact_text: Option<bool>,
     files: Vec<ExportedFile>,
 }
 
@@ -148,6 +148,7 @@ pub(super) fn list_exported_files(
         files.push((table, path));
     }
     let Manifest { format, escape_formulas, exact_text, .. } = manifest;
+    let exact_text = exact_text.unwrap_or(format == Format::Csv);
     Ok((files, WriteOptions { format, escape_formulas, exact_text }))
 }
 
@@ -264,6 +265,7 @@ pub(super) async fn run_export(
         })
         .collect();
     create_file(SCHEMA_NAME)?.write_all(&serde_json::to_vec_pretty(&mutations)?)?;
+    let exact_text = Some(exact_text);
     let manifest = Manifest { branch, version, format, escape_formulas, exact_text, files };
     create_file(MANIFEST_NAME)?.write_all(&serde_json::to_vec_pretty(&manifest)?)?;
     output.print_value(&manifest, |manifest| {

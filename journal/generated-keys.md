@@ -15,6 +15,7 @@ one statement are consecutive, so the rounded key usually names another row, and
 still have them. It also gives every database the same keys, and those that users choose. So a range starts at the maximum of the counter,
 the end of the process's last range, and the microseconds since 2026. With an intact counter, uniqueness does not depend on the clock. The clock's part is capped at 2^52,
 so a wrong clock cannot exhaust the keys. A marker could detect a loss, but not a restore, and would stop writes until a repair.
+Ranges can be ahead of the clock, so the counter also has [a mirror](bug-lost-key-counter-repeats-keys.md).
 
 **Range length.** Ranges double from 2^14 to 2^22 keys, which are 16 ms to 4.2 s of the clock. Short processes thus keep the counter near the clock,
 and busy ones rarely swap it. The next range is reserved when half of one is used. The standby's sample evaluations reserve its first range before a takeover.
@@ -28,6 +29,6 @@ Edges sort by their endpoints, so no such probe exists: the plan lists the gener
 **Resends** replay the stored result. An evaluation that is repeated takes new keys. Update jobs create no rows.
 
 **Limit.** One key of S3 accepts about 15 swaps a second, so hundreds of processes that need their first key at the same moment wait for
-seconds, or get `unavailable` (not measured). Several counters over disjoint parts of the key space would remove that.
+seconds, and [their writes are resent](bug-wait-for-keys-exceeds-time-limit.md). Several counters over disjoint parts of the key space would remove that.
 
 **Other integers of the API.** Job IDs, cursors, part IDs, database IDs and `id()` are strings. Versions and counts stay below 2^48, and durations have limits.

@@ -1,8 +1,8 @@
 //! Integers below 2^53 that are unique in the database, on all of its branches.
 //!
-//! A process reserves ranges by compare-and-swap of one counter object. No range starts below a
-//! minimum that grows with the clock, so a counter that was lost or restored does not return to
-//! keys that are in use. See `journal/generated-keys.md`.
+//! A process reserves a range by compare-and-swap of a counter object, and then of its mirror. Either
+//! alone grants each key once, so the other may be lost or restored. For the loss of both, no range
+//! starts below a minimum that grows with the clock. See `journal/generated-keys.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,6 +18,8 @@ use crate::{Error, ErrorCode, Result};
 
 /// Holds the end of the last reserved range.
 const COUNTER_KEY: &str = "key-counter";
+/// Holds the end of the last range whose reservation is complete.
+const MIRROR_KEY: &str = "key-counter-mirror";
 
 /// A JSON parser that uses floats returns every integer below this exactly.
 const KEY_LIMIT: u64 = 1 << 53;
@@ -56,6 +58,11 @@ impl KeyGenerator {
     pub fn new(store: Store) -> Self {
         let keys = ReservedKeys { store, unused: 0..0, range_length: 0, next_range: None };
         Self(Arc::new(Mutex::new(keys)))
+    }
+
+    /// Returns whether the current range has a key left, so that the next one needs no wait.
+    pub fn has_unused_keys(&self) -> bool {
+        !self.0.lock().unused.is_empty()
     }
 
     /// Returns at least one and at most `max_count` consecutive keys that no other call returns,
@@ -107,60 +114,86 @@ fn convert_time_to_key(time_ms: u64) -> u64 {
     key.clamp(CLOCK_KEYS.start, CLOCK_KEYS.end)
 }
 
-async fn reserve_range(store: Store, min_key: u64, length: u64) -> Result<Range<u64>> {
-    let advance = |counter: u64| {
-        let clock_key = convert_time_to_key(store.runtime().read_wall_clock_ms());
-        counter.max(min_key).max(clock_key).saturating_add(length)
-    };
-    let end = update_counter(&store, advance).await?;
-    if end > KEY_LIMIT {
-        let message = format!("object {COUNTER_KEY} has reached 2^53, the limit of generated keys");
-        return Err(Error::new(ErrorCode::LimitExceeded, message));
+async fn reserve_range(store: Store, mut min_key: u64, length: u64) -> Result<Range<u64>> {
+    let deadline = Instant::now() + UPDATE_TIMEOUT;
+    loop {
+        let advance = |counter: u64| {
+            let clock_key = convert_time_to_key(store.runtime().read_wall_clock_ms());
+            counter.max(min_key).max(clock_key).saturating_add(length)
+        };
+        let end = update_counter(&store, COUNTER_KEY, deadline, advance).await?.end;
+        if end > KEY_LIMIT {
+            let message =
+                format!("object {COUNTER_KEY} has reached 2^53, the limit of generated keys");
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let start = end - length;
+        let advance_mirror = |mirror| if mirror <= start { end } else { mirror };
+        let granted = update_counter(&store, MIRROR_KEY, deadline, advance_mirror).await?;
+        if !granted.is_empty() {
+            return Ok(start..end);
+        } else if Instant::now() >= deadline {
+            return Err(create_contention_error(MIRROR_KEY).into());
+        }
+        // The counter has gone back, or a later reservation has reached the mirror first.
+        min_key = min_key.max(granted.end);
     }
-    Ok(end - length..end)
 }
 
-/// Raises the counter of `destination` to that of `source`. It then exceeds the generated keys of
+/// Raises the counters of `destination` to those of `source`. They then exceed the generated keys of
 /// every head of `source` that was read before this call.
 pub async fn copy_key_counter(source: &Store, destination: &Store) -> Result<()> {
-    let (source_counter, _) = read_counter(source).await?;
-    if source_counter > 0 {
-        update_counter(destination, |counter| counter.max(source_counter)).await?;
+    let ((counter, _), (mirror, _)) =
+        futures::try_join!(read_counter(source, COUNTER_KEY), read_counter(source, MIRROR_KEY))?;
+    let (min_value, deadline) = (counter.max(mirror), Instant::now() + UPDATE_TIMEOUT);
+    if min_value > 0 {
+        for key in [COUNTER_KEY, MIRROR_KEY] {
+            update_counter(destination, key, deadline, |value| value.max(min_value)).await?;
+        }
     }
     Ok(())
 }
 
+fn create_contention_error(key: &str) -> StoreError {
+    StoreError::unavailable(format!("it rejects every swap of {key}"))
+}
+
 /// A missing or damaged counter has the value 0.
-async fn read_counter(store: &Store) -> Result<(u64, Option<ETag>)> {
-    let object = match store.get(COUNTER_KEY).await {
+async fn read_counter(store: &Store, key: &str) -> Result<(u64, Option<ETag>)> {
+    let object = match store.get(key).await {
         Err(StoreError::NotFound { .. }) => return Ok((0, None)),
         object => object?,
     };
-    match decode_object(COUNTER_KEY, &object.bytes) {
+    match decode_object(key, &object.bytes) {
         Err(error @ StoreError::Damaged { .. }) => {
-            tracing::warn!(%error, "generated keys continue from the clock");
+            tracing::warn!(%error, "generated keys continue from the other counter, or from the clock");
             Ok((0, Some(object.etag)))
         }
         counter => Ok((counter?, Some(object.etag))),
     }
 }
 
-/// Replaces the counter with `update(counter)`, and returns that value.
+/// Replaces the counter `key` with `update(counter)`, and returns the range between the two values.
 ///
 /// A swap with an unknown outcome counts as failed, even if the counter then has its value: another
 /// process may have written the same one.
-async fn update_counter(store: &Store, update: impl Fn(u64) -> u64) -> Result<u64> {
-    let (deadline, mut retry_index) = (Instant::now() + UPDATE_TIMEOUT, 0);
+async fn update_counter(
+    store: &Store,
+    key: &str,
+    deadline: Instant,
+    update: impl Fn(u64) -> u64,
+) -> Result<Range<u64>> {
+    let mut retry_index = 0;
     loop {
-        let (counter, etag) = read_counter(store).await?;
+        let (counter, etag) = read_counter(store, key).await?;
         let updated = update(counter);
         if updated == counter {
-            return Ok(counter);
+            return Ok(counter..counter);
         }
-        let outcome = store.swap(COUNTER_KEY, encode_object(&updated), etag.as_ref()).await;
+        let outcome = store.swap(key, encode_object(&updated), etag.as_ref()).await;
         let error = match outcome.check_definite() {
-            Ok(true) => return Ok(updated),
-            Ok(false) => StoreError::unavailable(format!("it rejects every swap of {COUNTER_KEY}")),
+            Ok(true) => return Ok(counter..updated),
+            Ok(false) => create_contention_error(key),
             Err(error @ StoreError::Denied { .. }) => return Err(error.into()),
             Err(error) => error,
         };
@@ -188,7 +221,7 @@ mod tests {
         assert_eq!(generator.generate_keys(u64::MAX).await.unwrap().end, 1 << 53);
         let generator = KeyGenerator::new(store.clone());
         assert_eq!(generator.generate_keys(1).await.unwrap_err().code, ErrorCode::LimitExceeded);
-        store.delete(vec![COUNTER_KEY.to_owned()]).await.unwrap();
+        store.delete([COUNTER_KEY, MIRROR_KEY].map(str::to_owned).into()).await.unwrap();
         assert!(generator.generate_keys(1).await.unwrap().end < 10_i64.pow(15));
     }
 }

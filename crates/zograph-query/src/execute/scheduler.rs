@@ -6,7 +6,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -39,6 +39,7 @@ pub(crate) struct Scheduler {
     pub(super) queued_count: AtomicUsize,
     /// The time from which the time limit counts, if that is not the start of the query.
     timeout_start: Mutex<Option<Instant>>,
+    has_waited_for_keys: AtomicBool,
 }
 
 impl Scheduler {
@@ -77,6 +78,11 @@ impl Scheduler {
         let _ = TICKET.try_with(|ticket| ticket.restart());
     }
 
+    /// Records that the query waits for a range of generated keys, which all processes contend for.
+    pub(super) fn record_key_wait(&self) {
+        self.has_waited_for_keys.store(true, Relaxed);
+    }
+
     /// Runs `work`, with a new time slice at each poll.
     pub(super) async fn run_in_slices<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);
@@ -88,7 +94,8 @@ impl Scheduler {
         poll_fn(poll_slice).await
     }
 
-    /// Runs `query` in slices, until its time limit.
+    /// Runs `query` in slices, until its time limit. The result is `throttled` if a wait for
+    /// generated keys has taken part of that time: their reservation continues for the resend.
     pub(super) async fn run_query<T>(
         &self,
         limits: Limits,
@@ -96,7 +103,13 @@ impl Scheduler {
     ) -> Result<T> {
         let query = pin!(query);
         let result = self.run_until_timeout(limits, pin!(self.run_in_slices(query))).await;
-        result.unwrap_or_else(|| reject_timeout(limits))
+        result.unwrap_or_else(|| {
+            if !self.has_waited_for_keys.load(Relaxed) {
+                return reject_timeout(limits);
+            }
+            let message = "the wait for generated keys left the query too little of its time limit";
+            Err(Error::new(ErrorCode::Throttled, message).into())
+        })
     }
 
     /// Like [`run_query`](Self::run_query), in the order of the process's reads. The result is

@@ -224,6 +224,9 @@ impl<'a, 'g> Writer<'a, 'g> {
             }
             let key = match generated {
                 Some(position) => {
+                    if !self.graph.transaction().get_key_generator()?.has_unused_keys() {
+                        self.state.scheduler.record_key_wait();
+                    }
                     self.graph.insert_with_generated_key(table, &mut values, position).await
                 }
                 None => self.graph.insert_row(table, &values).await,

@@ -235,17 +235,119 @@ async fn load_refuses_a_blank_line_only_if_it_is_also_a_valid_row() {
     let database = create_database(create_delayed_store(1)).await;
     let text = "CREATE NODE TABLE Pair(_id INT64 PRIMARY KEY, a INT64, b STRING)";
     database.query(QueryRequest::new(text)).await.unwrap();
-    for file in [("Note", "line\n1\n\n2\n"), ("Pair", "a,b\r\n1,x\r\n,\r\n")] {
+    let text = "CREATE NODE TABLE Bare(_id INT64 PRIMARY KEY)";
+    database.query(QueryRequest::new(text)).await.unwrap();
+    for file in [
+        ("Note", "line\n1\n\n2\n"),
+        ("Pair", "a,b\r\n1,x\r\n,\r\n"),
+        ("Note", "_id,line\n2,2\n,\n"),
+        ("Note", "_id\n2\n\n"),
+        ("Bare", "_id\n2\n\n"),
+    ] {
         let error = database.load(create_request(&[file], <_>::default())).await.unwrap_err();
         assert_error(&error, ErrorCode::InvalidRequest, &["line 3", "row of nulls"]);
     }
     let files = [
         ("Note", "line\n1\n\"\"\n"),
-        ("Note", "_id,line\n2,2\n,\n"),
+        ("Note", "_id,line\n2,2\n\n"),
         ("Pair", "a,b\n1,x\n\n"),
         ("Cites", "from,to,line\n1,1,1\n,,\n"),
     ];
     database.load(create_request(&files, <_>::default())).await.unwrap();
     let tables = read_checked_tables(&get_snapshot(&database, None).await).await;
     assert_eq!(["Note", "Pair", "Cites"].map(|table| tables[table].len()), [4, 1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_skips_neither_a_first_row_of_nulls_nor_a_key_of_white_space() {
+    let database = create_database(create_delayed_store(1)).await;
+    let text = "CREATE NODE TABLE Token(text STRING PRIMARY KEY)";
+    database.query(QueryRequest::new(text)).await.unwrap();
+    let request = create_request(&[("Token", "text\na\n \nb\n")], <_>::default());
+    let error = database.load(request).await.unwrap_err();
+    assert_error(&error, ErrorCode::InvalidRequest, &["line 3", "white space"]);
+
+    let mut request = create_request(&[("Note", "\t\n\t5\n")], <_>::default());
+    let LoadContent::Tables(inputs, _) = &mut request.content else { unreachable!() };
+    inputs[0].1.options = parse(json!({"no_header": true, "delimiter": "\t"}));
+    let error = database.load(request).await.unwrap_err();
+    assert_error(&error, ErrorCode::InvalidRequest, &["line 1", "row of nulls"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn counter_that_is_lost_while_ahead_of_the_clock_repeats_no_key() {
+    let store = create_delayed_store(1);
+    let generate_keys = async |count| {
+        zograph_commit::KeyGenerator::new(store.clone()).generate_keys(count).await.unwrap()
+    };
+    let mut last_end = generate_keys(1).await.end;
+    let old_counter = store.get(COUNTER_KEY).await.unwrap().bytes;
+    for key in [COUNTER_KEY, "key-counter-mirror"] {
+        for content in [None, Some(old_counter.clone()), Some("damaged".into())] {
+            let ahead = generate_keys(1 << 22).await;
+            match content {
+                Some(bytes) => store.put_once(key, bytes).await.unwrap(),
+                None => store.delete(vec![key.to_owned()]).await.unwrap(),
+            }
+            let mut ranges = join_all([generate_keys(1 << 22), generate_keys(1 << 22)]).await;
+            ranges.sort_by_key(|range| range.start);
+            for range in [ahead].into_iter().chain(ranges) {
+                assert!(range.start >= last_end, "{range:?} after {last_end}");
+                last_end = range.end;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_that_times_out_after_waiting_for_its_key_can_be_resent() {
+    let store = create_delayed_store(1);
+    let database = create_database(store.clone()).await;
+    // Each put makes the swap of the statement's reservation fail.
+    let contend = async {
+        for counter in 1_u64.. {
+            store.put_once(COUNTER_KEY, zograph_store::encode_object(&counter)).await.unwrap();
+        }
+    };
+    let request =
+        QueryRequest { write_id: Some("w".into()), ..QueryRequest::new("CREATE (:Note)") };
+    let result = tokio::select! {
+        biased;
+        () = contend => unreachable!(),
+        result = database.query(request.clone()) => result,
+    };
+    assert_error(&result.unwrap_err(), ErrorCode::Throttled, &["generated keys"]);
+    database.query(request).await.unwrap();
+    assert_eq!(count_notes(&database).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_generated_key_is_omitted_from_the_properties() {
+    let database = create_database(create_delayed_store(1)).await;
+    for text in [
+        "CREATE NODE TABLE Page(_id STRING PRIMARY KEY, size INT64)",
+        "CREATE REL TABLE Link(FROM Page TO Page, _id STRING PRIMARY KEY)",
+        "CREATE (:Page {_id: 'a', size: 1})-[:Link {_id: 'c'}]->(:Page {_id: 'b', size: 1})",
+    ] {
+        database.query(QueryRequest::new(text)).await.unwrap();
+    }
+    let text = "MATCH (n:Note), (p:Page)-[l:Link]->() RETURN keys(n), p {.*}, properties(l)";
+    let rows = database.query(QueryRequest::new(text)).await.unwrap().rows;
+    assert_eq!(json!(rows), json!([[["line"], {"_id": "a", "size": 1}, {"_id": "c"}]]));
+}
+
+/// 0.2.0 generated consecutive keys near 2^62. The request of a client that has rounded one equals
+/// that of an exact client for a neighbour (`journal/bug-javascript-rounds-old-keys.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the rounded key names another row")]
+async fn key_of_release_2_survives_a_json_parser_that_uses_floats() {
+    let database = create_database(create_delayed_store(1)).await;
+    let text = "UNWIND range(1, 2000) AS i CREATE (:Note {_id: 4611686018427387904 + i, line: i})";
+    query_integers(&database, "main", text).await;
+    let text = "MATCH (n:Note {line: 1001}) RETURN n._id";
+    let key = query_integers(&database, "main", text).await[0];
+    // Like `JSON.stringify`, this writes the shortest digits that identify the float.
+    let text = format!("MATCH (n:Note {{_id: {}}}) RETURN n.line", key as f64);
+    let lines = query_integers(&database, "main", &text).await;
+    assert_eq!(lines, [1001], "the rounded key names another row");
 }

@@ -1,5 +1,6 @@
 //! CSV. An unquoted empty field is null, and `""` is the empty string.
 
+mod ambiguity;
 mod formulas;
 mod reader;
 mod spellings;

@@ -1,11 +1,11 @@
 //! Reads the header and the typed rows of a CSV file.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 use zograph_commit::Result;
 use zograph_graph::{ColumnType, Row, ScalarType, Value};
 
+use super::ambiguity::QuotingEvidence;
 use super::spellings::{add_advice, normalize_date};
 use super::tokenizer::{Dialect, Field, Tokenizer};
 use super::{BYTE_ORDER_MARK, DELIMITERS, FormulaEscape, needs_quotes};
@@ -26,6 +26,7 @@ struct Layout {
     header: Option<String>,
     /// Whether the options or a quoted column name tell what `"` means.
     is_quoting_known: bool,
+    evidence: QuotingEvidence,
 }
 
 pub(crate) struct CsvReader {
@@ -59,6 +60,7 @@ impl CsvReader {
             omitted_positions: Vec::new(),
             header: None,
             is_quoting_known,
+            evidence: QuotingEvidence::default(),
         };
         if !layout.target.options.no_header {
             let locator = layout.target.locator.clone();
@@ -82,7 +84,9 @@ impl ChunkReader for CsvReader {
     fn read_chunk(&mut self, target_bytes: usize) -> Result<Option<Box<dyn Chunk>>> {
         let dialect = self.layout.dialect;
         let text = self.text.read_chunk(target_bytes, |bytes| dialect.find_last_boundary(bytes))?;
-        Ok(text.map(|text| Box::new(CsvChunk { text, layout: self.layout.clone() }) as _))
+        let Some(text) = text else { return self.layout.evidence.finish_file().map(|()| None) };
+        self.layout.evidence.open_chunk();
+        Ok(Some(Box::new(CsvChunk { text, layout: self.layout.clone() })))
     }
 }
 
@@ -211,22 +215,43 @@ impl Layout {
         b",;".contains(&self.dialect.delimiter) && !is_plain_list
     }
 
-    /// Returns whether the first and last lines of the valid `record` are also valid rows if its
-    /// quotes are text. Where the file [implies quoting](Self::implies_quoting), only a record that
-    /// would lose rows counts.
+    /// Refuses the valid `record`, now or at the end of the file, if its quotes may be text.
+    fn check_quoting(&self, line_number: u64, record: &str, fields: &[Field<'_>]) -> Result<()> {
+        if self.is_quoting_known
+            || self.evidence.requires_quoting()
+            || !fields.iter().any(|field| field.is_quoted)
+        {
+            return Ok(());
+        }
+        let create_error = || {
+            let error = create_invalid_request_error(format!(
+                "the quotes in {} may enclose a field or be text; pass --quoting double or --quoting none",
+                quote_excerpt(record)
+            ));
+            self.target.locator.locate_error(line_number, error)
+        };
+        if !self.implies_quoting() {
+            return if self.has_ambiguous_quotes(record, fields) {
+                Err(create_error())
+            } else {
+                Ok(())
+            };
+        }
+        let terminator = char::from(self.dialect.terminator);
+        // An export writes a record of several lines in this form.
+        let is_fully_quoted = fields.len() > 1
+            && fields[0].is_quoted
+            && fields.iter().all(|field| field.is_quoted || field.text.is_empty());
+        if record.split(terminator).any(|line| self.parse_without_quoting(line).is_err()) {
+            self.evidence.record_required_quoting();
+        } else if record.contains(terminator) && !is_fully_quoted {
+            self.evidence.record_ambiguity(line_number, create_error);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the first and last lines of `record` are valid rows if its quotes are text.
     fn has_ambiguous_quotes(&self, record: &str, fields: &[Field<'_>]) -> bool {
-        if self.is_quoting_known || !fields.iter().any(|field| field.is_quoted) {
-            return false;
-        }
-        if self.implies_quoting() {
-            // An export writes a record of several lines in this form.
-            let is_fully_quoted = fields.len() > 1
-                && fields[0].is_quoted
-                && fields.iter().all(|field| field.is_quoted || field.text.is_empty());
-            if is_fully_quoted || !record.as_bytes().contains(&self.dialect.terminator) {
-                return false;
-            }
-        }
         // `""` and a doubled quote within one line come from a quoting writer, unlike `"""text"""`.
         let may_be_text = |field: &Field<'_>| {
             let text = field.text.strip_prefix('"').and_then(|text| text.strip_suffix('"'));
@@ -239,12 +264,6 @@ impl Layout {
         let mut outer_lines = [lines.next(), lines.next_back()].into_iter().flatten();
         fields.iter().filter(|field| field.is_quoted).any(may_be_text)
             && outer_lines.all(|line| self.parse_without_quoting(line).is_ok())
-    }
-
-    /// Returns whether the file implies quoting, and a line of its `text` is invalid without.
-    fn requires_quoting(&self, text: &str) -> bool {
-        let mut lines = text.split(char::from(self.dialect.terminator));
-        self.implies_quoting() && lines.any(|line| self.parse_without_quoting(line).is_err())
     }
 
     fn parse_without_quoting(&self, line: &str) -> Result<bool> {
@@ -307,22 +326,15 @@ impl Chunk for CsvChunk {
         let text = self.text.get_text(&target.locator)?;
         let mut tokenizer = Tokenizer::new(*dialect, text, self.text.first_line_number);
         let (mut fields, mut row) = (Vec::new(), target.create_default_row());
-        let requires_quoting = LazyCell::new(|| self.layout.requires_quoting(text));
         loop {
             let line_number = tokenizer.line_number;
             let locate = |error| target.locator.locate_error(line_number, error);
             let Some(record) = tokenizer.read_record(&mut fields).map_err(locate)? else {
-                return Ok(());
+                return self.layout.evidence.finish_chunk();
             };
             let reservation = target.memory.reserve_record(record);
             if self.layout.parse_record(record, &fields, &mut row).map_err(locate)? {
-                if self.layout.has_ambiguous_quotes(record, &fields) && !*requires_quoting {
-                    return Err(locate(create_invalid_request_error(format!(
-                        "the quotes in {} may enclose a field or be text; pass --quoting double \
-                         or --quoting none",
-                        quote_excerpt(record)
-                    ))));
-                }
+                self.layout.check_quoting(line_number, record, &fields)?;
                 sink(line_number, &row, omitted_positions).map_err(locate)?;
             }
             if reservation.is_some() {

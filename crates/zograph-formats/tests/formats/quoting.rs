@@ -85,8 +85,21 @@ fn no_delimiter_loses_the_rows_between_two_quotes() {
 
 #[test]
 fn a_record_that_is_invalid_without_quoting_decides_for_the_others() {
-    let texts = read_texts("id,text\n1,\"a\n2,b\"\n3,\"c,d\"\n", json!({}));
-    assert_eq!(texts.unwrap(), ["a\n2,b", "c,d"]);
+    let table = define_table(&[("id", "int64"), ("text", "string")]);
+    for (last_text, is_valid) in [("c,d", true), ("c", false)] {
+        let content =
+            format!("id,text\n1,\"a\n2,b\"\n{}4,\"{last_text}\"\n", "3,x\n".repeat(2_000));
+        let input = || create_input(content.clone(), ReadOptions::default());
+        assert_eq!(read_rows(&table, input()).is_ok(), is_valid);
+
+        // A load may decode the chunks in any order, after it has read the last one.
+        let mut reader =
+            input().open(table.clone(), &std::env::temp_dir(), create_memory(), false).unwrap();
+        let chunks = Vec::from_iter(std::iter::from_fn(|| reader.read_chunk(100).unwrap()));
+        let result =
+            chunks.into_iter().rev().try_for_each(|it| it.decode_rows(&mut |_, _, _| Ok(())));
+        assert_eq!(result.is_ok(), is_valid);
+    }
 }
 
 #[test]

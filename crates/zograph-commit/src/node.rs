@@ -36,12 +36,16 @@ const MAX_IDLE_BRANCH_BYTES: u64 = 192 << 20;
 const FOLLOWED_BRANCH_BYTES: usize = 100 << 20;
 const MAX_STANDBY_BRANCH_COUNT: usize = 4;
 
+/// Unused branches are evicted after this time, or after this many more have been opened.
 const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+const OPENINGS_PER_EVICTION: usize = 64;
 
 struct OpenBranches {
     /// Each branch with the time of its last use.
     by_name: BTreeMap<String, (Branch, Instant)>,
     next_eviction: Instant,
+    /// The size of `by_name` after the last eviction.
+    kept_count: usize,
     /// The states that an eviction could drop, and those of the followed branches.
     reservation: Reservation,
 }
@@ -82,8 +86,12 @@ impl Node {
             ThreadPools { control: commits.clone(), commits, reads, evaluations, thread_count }
         };
         let reservation = tables.memory().create_reservation(MemoryClass::Cache);
-        let branches =
-            OpenBranches { by_name: BTreeMap::new(), next_eviction: Instant::now(), reservation };
+        let branches = OpenBranches {
+            by_name: BTreeMap::new(),
+            next_eviction: Instant::now(),
+            kept_count: 0,
+            reservation,
+        };
         let history = HistoryCache::new(tables.memory());
         let branches = Arc::new(Mutex::new(branches));
         let weak_branches = Arc::downgrade(&branches);
@@ -329,7 +337,9 @@ impl Node {
 impl OpenBranches {
     fn open_branch(&mut self, context: &Arc<Context>, name: &str) -> Result<Branch> {
         let now = Instant::now();
-        if now >= self.next_eviction {
+        if now >= self.next_eviction
+            || self.by_name.len() >= self.kept_count + OPENINGS_PER_EVICTION
+        {
             self.next_eviction = now + EVICTION_INTERVAL;
             self.evict_idle_branches(MAX_IDLE_BRANCH_BYTES);
         }
@@ -364,6 +374,7 @@ impl OpenBranches {
         for name in evicted.collect::<Vec<_>>() {
             self.by_name.remove(&name);
         }
+        self.kept_count = self.by_name.len();
         self.reservation.force_resize((kept_bytes + followed_bytes) as usize);
     }
 }

@@ -77,13 +77,15 @@ pub enum MemoryClass {
     Committer,
     /// The states of quiet branches whose role the process keeps between their commits.
     IdleCommitter,
+    /// The same states in the first seconds after a request.
+    RecentCommitter,
     /// Chunks of the shared cache that are being loaded or sent, and unsent responses to peers.
     PeerTransfer,
 }
 
 /// Each class in the order of its declaration, with its name, its share and its maximum, in percent
 /// of the budget.
-const CLASSES: [(MemoryClass, &str, usize, usize); 21] = [
+const CLASSES: [(MemoryClass, &str, usize, usize); 22] = [
     (MemoryClass::SmallRequest, "small_request", 4, 100),
     (MemoryClass::SmallRead, "small_read", 3, 30),
     (MemoryClass::SmallWrite, "small_write", 5, 100),
@@ -104,6 +106,7 @@ const CLASSES: [(MemoryClass, &str, usize, usize); 21] = [
     (MemoryClass::Encoding, "encoding", 0, 20),
     (MemoryClass::Committer, "committer", 0, 5),
     (MemoryClass::IdleCommitter, "idle_committer", 0, 15),
+    (MemoryClass::RecentCommitter, "recent_committer", 0, 30),
     (MemoryClass::PeerTransfer, "peer_transfer", 0, 10),
 ];
 
@@ -322,9 +325,16 @@ impl MemoryBudget {
             .min(account.max_bytes.saturating_sub(used_bytes))
     }
 
-    /// Runs the evictors that can help `class`, until `byte_count` is available.
-    fn run_evictors(&self, class: MemoryClass, byte_count: usize) {
-        use MemoryClass::{Cache, Columns, ReadAhead, Request, SmallRead, SmallRequest};
+    /// Like [`Self::try_add`]. Whether the accounts or the measured memory refuse `byte_count`, it tries
+    /// again after each eviction that can help `class`.
+    fn try_add_with_eviction(&self, class: MemoryClass, byte_count: usize) -> bool {
+        use MemoryClass::{
+            Cache, Columns, IdleCommitter, ReadAhead, RecentCommitter, Request, SmallRead,
+            SmallRequest,
+        };
+        if self.try_add(class, byte_count) {
+            return true;
+        }
         let evictable_classes: &[_] = match class {
             _ if self.get_used_bytes(class).saturating_add(byte_count)
                 > self.get_max_bytes(class) =>
@@ -333,16 +343,16 @@ impl MemoryBudget {
             }
             Columns | ReadAhead => &[],
             Cache | MemoryClass::PeerTransfer => &[Columns],
-            SmallRequest | SmallRead | Request => &[Columns, Cache],
+            SmallRequest | SmallRead | Request | IdleCommitter | RecentCommitter => {
+                &[Columns, Cache]
+            }
             _ => &[Columns, Cache, Request],
         };
-        for &evicted_class in evictable_classes {
-            if self.compute_available_bytes(class) < byte_count && self.exceeds_share(evicted_class)
-            {
-                let evictors = self.0.evictors.read_recursive();
-                evictors.iter().filter(|it| it.0 == evicted_class).for_each(|(_, evict)| evict());
-            }
-        }
+        evictable_classes.iter().filter(|&&it| self.exceeds_share(it)).any(|&evicted_class| {
+            let evictors = self.0.evictors.read_recursive();
+            evictors.iter().filter(|it| it.0 == evicted_class).for_each(|(_, evict)| evict());
+            self.try_add(class, byte_count)
+        })
     }
 }
 
@@ -366,8 +376,7 @@ impl Reservation {
         }
         self.check_turn(byte_count)?;
         let (budget, class) = (&self.budget, self.class);
-        budget.run_evictors(class, added_bytes);
-        if budget.try_add(class, added_bytes) {
+        if budget.try_add_with_eviction(class, added_bytes) {
             self.byte_count = byte_count;
         } else {
             let (name, used_bytes) = (CLASSES[class as usize].1, budget.get_used_bytes(class));

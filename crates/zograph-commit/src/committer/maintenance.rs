@@ -28,6 +28,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Background work that takes longer ends a quiet period, because a takeover would discard it.
 const MAX_QUIET_WORK_DURATION: Duration = Duration::from_secs(1);
 
+/// The measured memory of the tasks and queues of a committer without requests.
+const COMMITTER_BYTES: usize = 24 << 10;
+
 const CHECKPOINT_BYTES: u64 = 96 << 20;
 
 /// Every fork and every new reader pays for the memtables. So this much is written early once a
@@ -90,6 +93,8 @@ struct Maintenance {
     memtable_reservation: Option<Reservation>,
     /// The state of a quiet branch that is kept beyond `IDLE_TIMEOUT`.
     idle_reservation: Option<Reservation>,
+    /// The same state before `IDLE_TIMEOUT`.
+    recent_reservation: Reservation,
     /// Since when `tasks` has not been empty.
     working_since: Instant,
 }
@@ -112,6 +117,12 @@ pub(super) async fn run_maintenance(committer: Arc<Committer>) {
         memtable_sample: (Instant::now(), 0),
         memtable_reservation: None,
         idle_reservation: None,
+        recent_reservation: committer
+            .scope
+            .context
+            .tables
+            .memory()
+            .create_reservation(MemoryClass::RecentCommitter),
         working_since: Instant::now(),
     };
     loop {
@@ -161,14 +172,26 @@ impl Maintenance {
         timeout.saturating_sub(idle_time) + TICK_INTERVAL
     }
 
+    fn estimate_state_bytes(&self) -> usize {
+        COMMITTER_BYTES + self.committer.view.get_byte_count() as usize
+    }
+
+    /// Reserves the memory in which a dormant committer waits for `IDLE_TIMEOUT`, and returns whether
+    /// that has failed. A process can create thousands of forks in that time.
+    fn lacks_memory_to_wait(&mut self) -> bool {
+        self.committer.is_dormant()
+            && self.recent_reservation.try_resize(self.estimate_state_bytes()).is_err()
+    }
+
     /// Reserves the memory for keeping the role of a quiet branch, and returns whether to keep it.
     /// The name of a deleted branch leaves the active part of the catalog only once the role is vacant.
     fn keep_idle_role(&mut self, published: &Published, idle_time: Duration) -> bool {
         let is_deleted = !published.snapshot.is_live() && published.snapshot.position() > 0;
         if self.committer.is_quiet() && !is_deleted && idle_time < QUIET_IDLE_TIMEOUT {
             let budget = self.committer.scope.context.tables.memory();
-            let byte_count = self.committer.view.get_byte_count() as usize;
+            let byte_count = self.estimate_state_bytes();
             self.memtable_reservation = None;
+            self.recent_reservation.force_resize(0);
             self.idle_reservation = budget.try_reserve(MemoryClass::IdleCommitter, byte_count).ok();
         }
         self.idle_reservation.is_some()
@@ -216,8 +239,9 @@ impl Maintenance {
         if has_long_work || !published.snapshot.get_control().jobs.is_empty() {
             committer.end_quiet_period();
         }
-        let is_idle =
-            idle_time > IDLE_TIMEOUT || self.has_lone_request_ended(published, pending_count);
+        let is_idle = idle_time > IDLE_TIMEOUT
+            || self.lacks_memory_to_wait()
+            || self.has_lone_request_ended(published, pending_count);
         self.schedule_checkpoint(published, is_idle || is_exiting);
         self.schedule_merges(published, is_exiting);
         self.schedule_aborts(published);

@@ -28,8 +28,8 @@ const MAX_FREE_INTENT_COUNT: usize = 16;
 const ADMISSION_CALL_TIMEOUT: Duration = scale_timeout(400);
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(5);
 
-/// An estimate of the memory of a branch without rows.
-const BRANCH_BYTES: u64 = 16 * 1024;
+/// The measured memory of a branch without trees.
+const BRANCH_BYTES: u64 = 32 * 1024;
 
 /// A head, and the snapshot at its position.
 #[derive(Clone)]

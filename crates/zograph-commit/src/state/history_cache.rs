@@ -4,14 +4,16 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zograph_table::{MemoryBudget, MemoryClass, OwnerId, Reservation};
+use zograph_table::{MemoryBudget, MemoryClass, Memtable, OwnerId, Reservation};
 
 use super::intent_cache::IntentCache;
 use super::{Snapshot, SnapshotList};
 use crate::format::{Batch, Record};
 
-/// An estimate of the memory of one layer.
-const LAYER_BYTES: u64 = 400;
+/// The measured memory of one layer, with its share of its tree and of the head, and that of the
+/// descriptor of a run that the log has added. See `journal/bug-forks-exceed-memory.md`.
+const LAYER_BYTES: u64 = 900;
+const ADDED_RUN_BYTES: u64 = 640;
 /// An estimate of the memory of a decoded record, besides its contents.
 const RECORD_BYTES: usize = 256;
 
@@ -154,6 +156,9 @@ fn open_range(ranges: &mut VecDeque<CachedRange>, key: RangeKey) -> &mut CachedR
 impl Snapshot {
     pub(crate) fn estimate_memory_bytes(&self) -> u64 {
         let layer_count: usize = self.layout.trees.values().map(|tree| tree.layers.len()).sum();
-        self.layout.count_memtable_bytes() + layer_count as u64 * LAYER_BYTES
+        let memtables = self.layout.trees.values().flat_map(|tree| tree.list_memtables());
+        memtables.map(|memtable| Memtable::FIXED_BYTES + memtable.get_byte_count()).sum::<u64>()
+            + layer_count as u64 * LAYER_BYTES
+            + self.layout.added_runs.len() as u64 * ADDED_RUN_BYTES
     }
 }

@@ -69,6 +69,11 @@ impl Meter {
         self.work_units.load(Relaxed) >= MAX_LIGHT_WORK_UNITS
     }
 
+    /// Whether the evaluation holds the memory of a large write.
+    pub(crate) fn is_large(&self) -> bool {
+        self.used_bytes.load(Relaxed) > MAX_SMALL_BYTES
+    }
+
     pub(crate) fn mark_heavy(&self) {
         self.add_work(MAX_LIGHT_WORK_UNITS);
     }

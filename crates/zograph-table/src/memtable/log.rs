@@ -17,6 +17,9 @@ impl<T> Default for Log<T> {
 }
 
 impl<T> Log<T> {
+    /// What the first item allocates: a chunk, and the first 32 entries of the list of chunks.
+    pub(super) const INITIAL_BYTES: usize = CHUNK_LENGTH * size_of::<OnceLock<T>>() + 32 * 16;
+
     /// Stores `item` at `position`, which must be the number of items stored so far.
     pub(super) fn append(&self, position: usize, item: T) {
         if position.is_multiple_of(CHUNK_LENGTH) {

@@ -114,6 +114,9 @@ impl<'a> Series<'a> {
 }
 
 impl Memtable {
+    /// The memory of a memtable with rows, besides [`Self::get_byte_count`].
+    pub const FIXED_BYTES: u64 = (size_of::<Self>() + Log::<Record>::INITIAL_BYTES) as u64;
+
     /// An empty memtable.
     pub fn new() -> Self {
         Self::default()

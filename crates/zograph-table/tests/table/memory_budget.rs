@@ -119,6 +119,22 @@ fn caches_are_evicted_for_a_large_reservation() {
 }
 
 #[test]
+fn caches_are_evicted_if_the_measured_memory_refuses_a_reservation() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let cache = budget.try_reserve(MemoryClass::Cache, CAPACITY_BYTES / 10).unwrap();
+    let cache = Arc::new(Mutex::new(Some(cache)));
+    let [evicted_cache, measured_cache] = [(); 2].map(|()| Arc::downgrade(&cache));
+    budget.add_evictor(MemoryClass::Cache, move || {
+        evicted_cache.upgrade().iter().for_each(|it| *it.lock().unwrap() = None)
+    });
+    budget.set_headroom_source(move || {
+        let is_cached = measured_cache.upgrade().is_some_and(|it| it.lock().unwrap().is_some());
+        if is_cached { 0 } else { CAPACITY_BYTES }
+    });
+    assert!(budget.try_reserve(MemoryClass::Job, CAPACITY_BYTES / 10).is_ok());
+}
+
+#[test]
 fn large_request_gets_memory_under_sustained_overload() {
     const ATTEMPT_COUNT: usize = 1_000;
     let budget = MemoryBudget::new(CAPACITY_BYTES);

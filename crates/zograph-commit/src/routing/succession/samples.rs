@@ -2,7 +2,11 @@
 //!
 //! A successor is usually in another zone, whose shared cache lacks the blocks that validation reads.
 
+use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -18,6 +22,7 @@ use crate::format::WRITE_ID_TREE;
 use crate::operations::Attempt;
 use crate::peer::HEARTBEAT_INTERVAL;
 use crate::replica::PREFETCH_TIMEOUT;
+use crate::state::Meter;
 
 const MAX_SAMPLE_BYTES: usize = 8 << 10;
 /// One write in this many is a sample, which bounds the gets that the successors add to a branch.
@@ -33,6 +38,19 @@ pub(super) struct SampleQueue {
     /// Write IDs and payloads.
     pub(super) samples: Vec<(String, Bytes)>,
     write_count: u64,
+}
+
+/// Runs `evaluation` in slices. It stops one that would keep the memory of a large write from real ones.
+async fn run_while_small(meter: &Meter, evaluation: impl Future) {
+    let mut evaluation = pin!(evaluation);
+    let poll_slice = |context: &mut std::task::Context<'_>| {
+        meter.start_slice();
+        match evaluation.as_mut().poll(context).is_ready() || meter.is_large() {
+            true => Poll::Ready(()),
+            false => Poll::Pending,
+        }
+    };
+    poll_fn(poll_slice).await
 }
 
 impl Router {
@@ -75,9 +93,12 @@ impl Router {
                     // Every commit looks its write ID up, and finds none.
                     let absent_id = write_id + "\0";
                     let lookup = snapshot.get(WRITE_ID_TREE, absent_id.as_bytes());
-                    let mut transaction = Transaction::new(snapshot.clone());
+                    let meter = Arc::new(Meter::new(snapshot.tables().memory().clone()));
+                    let mut transaction =
+                        Transaction::with_meter(snapshot.clone(), Some(meter.clone()));
                     transaction.set_key_generator(&key_generator);
-                    drop(futures::join!(lookup, evaluator.evaluate(&payload, &mut transaction)));
+                    let evaluation = evaluator.evaluate(&payload, &mut transaction);
+                    run_while_small(&meter, futures::future::join(lookup, evaluation)).await;
                 };
                 samples.into_iter().map(evaluate).collect::<FuturesUnordered<_>>().count().await
             };

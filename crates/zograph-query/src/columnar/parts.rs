@@ -35,6 +35,10 @@ const CHUNK_BYTES: usize = 2 * MEBIBYTE;
 /// The chunks by which a part can be ahead: all of a typical one.
 const CHUNKS_PER_PART: usize = 10;
 
+/// The memory for queries that those two bounds need. With less, both shrink in proportion.
+const FULL_READ_AHEAD_BYTES: usize =
+    MAX_OPEN_PART_COUNT * (MAX_PART_BYTES as usize + (CHUNKS_PER_PART + 1) * CHUNK_BYTES);
+
 /// Consecutive rows of a table.
 pub(super) struct Chunk {
     pub(super) row_count: usize,
@@ -105,13 +109,18 @@ impl TableScan {
                 );
             }
             let mut parts = parts.into_iter();
+            let query_bytes = tables.memory().get_max_bytes(MemoryClass::Query);
+            let scale_count = |count: usize| {
+                (count * query_bytes.min(FULL_READ_AHEAD_BYTES) / FULL_READ_AHEAD_BYTES).max(1)
+            };
+            let open_part_count = scale_count(MAX_OPEN_PART_COUNT.max(workers.thread_count));
             loop {
-                let missing_count =
-                    MAX_OPEN_PART_COUNT.max(workers.thread_count) - open_parts.len();
-                for range in parts.by_ref().take(missing_count) {
+                for range in parts.by_ref().take(open_part_count - open_parts.len()) {
                     let reader = self.open_part(range, part_bytes, bypass_cache)?;
                     open_parts.push_back(
-                        workers.spawn_stream(CHUNKS_PER_PART, |sender| convert(reader, sender)),
+                        workers.spawn_stream(scale_count(CHUNKS_PER_PART), |sender| {
+                            convert(reader, sender)
+                        }),
                     );
                 }
                 let Some(mut part) = open_parts.pop_front() else { return Ok(()) };

@@ -119,7 +119,18 @@ impl Expression {
 
     /// Returns the rules for comparing this expression, on the left, with `right`.
     pub(crate) fn select_coercion(&self, right: &Self) -> Coercion {
-        Coercion::new(&self.value_type, &right.value_type)
+        let mut coercion = Coercion::new(&self.value_type, &right.value_type);
+        // No static type describes the dates and durations that functions return.
+        for (side, [own, other]) in [[self, right], [right, self]].into_iter().enumerate() {
+            coercion.may_parse_strings[side] |=
+                own.value_type == Type::String && other.is_temporal_call();
+        }
+        coercion
+    }
+
+    fn is_temporal_call(&self) -> bool {
+        matches!(self.kind, Kind::Strict(Operation::Call(function))
+            if function.name.starts_with("date") || function.name.starts_with("duration"))
     }
 
     pub(crate) fn get_slot(&self) -> Option<Slot> {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use zograph_graph::Direction;
 
-use super::{Allocator, KeyAccess, KeyOrder, Operator, Plan, Slot, Step};
+use super::{Allocator, Expression, KeyAccess, KeyOrder, Operator, Plan, Slot, Step};
+use crate::catalog::Catalog;
 
 /// The first scan or `UNWIND` of a branch, if each row of the result depends on one of its rows.
 pub(crate) struct Source {
@@ -41,6 +42,28 @@ fn is_row_wise(step: &Step) -> bool {
     }
 }
 
+/// Returns whether `keys` have the node that the first scan of `operators` binds, or its primary key.
+/// Rows with equal keys then come from one row of that scan.
+fn identifies_source_row(keys: &[Slot], operators: &[Operator], catalog: &Catalog) -> bool {
+    let mut steps = operators.iter().map(|it| &it.step);
+    let Some(Step::Scan { slot, accesses, .. }) =
+        steps.clone().find(|it| !matches!(it, Step::Filter(_) | Step::Project(_)))
+    else {
+        return false;
+    };
+    let key_name = match &accesses[..] {
+        [access] => Some(&catalog.tables[access.table]).filter(|table| !table.is_edge()),
+        _ => None,
+    }
+    .map(|table| table.columns[0].name.as_str());
+    let is_identifying = |(output, value): &(Slot, Expression)| {
+        let is_key = key_name.is_some_and(|name| value.get_slot_property() == Some((*slot, name)));
+        keys.contains(output) && (is_key || value.get_slot() == Some(*slot))
+    };
+    keys.contains(slot)
+        || steps.any(|it| matches!(it, Step::Project(values) if values.iter().any(is_identifying)))
+}
+
 /// Returns the slot and the accesses of `step`, if it is a scan that can start at any of its rows.
 fn find_scan<'a>(
     step: &'a mut Step,
@@ -65,6 +88,7 @@ fn find_scan<'a>(
 fn mark_source(
     operators: &mut [Operator],
     branch_index: usize,
+    catalog: &Catalog,
     allocator: &mut Allocator,
 ) -> Option<Source> {
     let last = operators.iter().rposition(|it| !matches!(it.step, Step::Project(_)))?;
@@ -72,7 +96,11 @@ fn mark_source(
         Step::Slice { skip, limit } => (&mut operators[..last], skip, limit),
         _ => (operators, None, None),
     };
-    if !operators.iter().all(|it| is_row_wise(&it.step)) {
+    let is_independent = |(index, operator): (usize, &Operator)| match &operator.step {
+        Step::Distinct(keys) => identifies_source_row(keys, &operators[..index], catalog),
+        step => is_row_wise(step),
+    };
+    if !operators.iter().enumerate().all(is_independent) {
         return None;
     }
     let mut steps = operators.iter_mut().map(|it| &mut it.step);
@@ -100,7 +128,8 @@ impl Plan {
             return;
         }
         for (index, branch) in self.query.branches.iter_mut().enumerate() {
-            branch.source = mark_source(&mut branch.operators, index, &mut self.allocator);
+            branch.source =
+                mark_source(&mut branch.operators, index, &self.catalog, &mut self.allocator);
         }
     }
 }

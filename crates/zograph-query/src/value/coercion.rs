@@ -85,6 +85,8 @@ pub(crate) struct Coercion {
     /// Whether the strings of each operand are converted. Those of a column are only for another
     /// column: an index on the strings could not find the rows that equal a date.
     pub(crate) converts_strings: [bool; 2],
+    /// Whether each operand may have strings that are parsed for the other's type, which can fail.
+    pub(crate) may_parse_strings: [bool; 2],
     /// False if an operand has other types in other rows, for which the comparison can be meant.
     is_strict: bool,
     /// True for `<`, `<=`, `>` and `>=`, which have no answer for a string that does not parse.
@@ -99,7 +101,13 @@ impl Coercion {
             !matches!(classes[side], Some(String | Mixed))
                 || classes[1 - side] == Some(StringEncoded)
         });
-        Self { converts_strings, is_strict: !classes.contains(&Some(Mixed)), is_ordering: false }
+        let may_parse_strings = [0, 1].map(|side| {
+            matches!(classes[1 - side], Some(StringEncoded | Mixed))
+                && classes[side] != Some(StringEncoded)
+                && converts_strings[side]
+        });
+        let is_strict = !classes.contains(&Some(Mixed));
+        Self { converts_strings, may_parse_strings, is_strict, is_ordering: false }
     }
 
     /// Returns the rules for `<`, `<=`, `>` and `>=` on the same operands.
@@ -109,7 +117,10 @@ impl Coercion {
 
     /// Returns the rules for the same operands in the other order.
     pub(crate) fn swap_operands(self) -> Self {
-        Self { converts_strings: [self.converts_strings[1], self.converts_strings[0]], ..self }
+        let swap = |[left, right]: [bool; 2]| [right, left];
+        let (converts_strings, may_parse_strings) =
+            (swap(self.converts_strings), swap(self.may_parse_strings));
+        Self { converts_strings, may_parse_strings, ..self }
     }
 
     /// Fails if the operand `side`, of the domain `own`, can neither be compared with a value of

@@ -113,3 +113,15 @@ async fn token_cannot_reach_the_uploads_of_another_client() {
     assert_eq!(send_deletion(&service, path, &secret).await, 204);
     assert_eq!(database.list_uploaded_parts(&upload).await.unwrap().part_ids, [part.part_id]);
 }
+
+/// A known issue: see `journal/bug-row-rights-take-write-ids.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has blocked the write of another client")]
+async fn token_cannot_block_the_write_id_of_another_client() {
+    let (service, secret) = open_service().await;
+    call_service(&service, "/v1/write-status", json!({"write_id": "hourly-14"}), Some(&secret))
+        .await;
+    let request = json!({"write_id": "hourly-14", "query": "CREATE (:File {path: 'a'})"});
+    let reply = call_service(&service, "/v1/query", request, None).await;
+    assert_eq!(reply.status, 200, "the token has blocked the write of another client: {reply:?}");
+}

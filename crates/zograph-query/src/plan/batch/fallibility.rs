@@ -2,7 +2,8 @@
 
 use super::{BatchOperators, BatchStep, VectorExpression, VectorKind};
 use crate::parse::ast::BinaryOperator;
-use crate::plan::{Expression, Kind, Operation, Operator, Step};
+use crate::plan::{Expression, Kind, Operation, Operator, Query, Step};
+use crate::value::{Coercion, Value};
 
 /// The functions that return a value for every argument of the right type.
 const TOTAL_FUNCTIONS: [&str; 22] = [
@@ -39,21 +40,81 @@ fn can_operator_fail(operator: BinaryOperator, has_constant_right_operand: bool)
     }
 }
 
-/// Ignores the operands of `expression`, except whether the last `is_constant`.
-fn can_operation_fail(expression: &Expression, is_constant: bool) -> bool {
+/// Returns whether a comparison with `coercion` parses the strings of an operand that is not constant.
+fn can_comparison_fail(coercion: Coercion, is_constant: impl Fn(usize) -> bool) -> bool {
+    (0..2).any(|side| coercion.may_parse_strings[side] && !is_constant(side))
+}
+
+/// Ignores the operands of `expression`, except their types and whether each `is_constant`.
+fn can_operation_fail(expression: &Expression, is_constant: impl Fn(usize) -> bool) -> bool {
+    let operands = &expression.operands;
+    let has_fallible_comparison = || {
+        operands.windows(2).enumerate().any(|(index, pair)| {
+            can_comparison_fail(pair[0].select_coercion(&pair[1]), |side| is_constant(index + side))
+        })
+    };
     match &expression.kind {
-        Kind::Strict(Operation::Binary(operator)) => can_operator_fail(*operator, is_constant),
+        Kind::Strict(Operation::Binary(operator)) => {
+            can_operator_fail(*operator, is_constant(1)) || has_fallible_comparison()
+        }
+        Kind::Strict(Operation::Chain(_)) => has_fallible_comparison(),
+        Kind::Strict(Operation::Negate) => true,
+        Kind::Case { has_subject: true, .. } => {
+            operands[1..].iter().enumerate().any(|(index, it)| {
+                can_comparison_fail(operands[0].select_coercion(it), |side| {
+                    is_constant(side * (index + 1))
+                })
+            })
+        }
         Kind::Strict(Operation::Call(function)) => !TOTAL_FUNCTIONS.contains(&function.name),
         _ => false,
     }
 }
 
-/// Returns whether arithmetic or a function in `expression` can fail for some rows only.
+/// Returns whether `expression` divides by a value that only the run determines, or by 0.
+pub(in crate::plan) fn may_divide_by_zero(expression: &Expression) -> bool {
+    use BinaryOperator::{Divide, Remainder};
+    let is_division =
+        matches!(expression.kind, Kind::Strict(Operation::Binary(Divide | Remainder)));
+    let is_nonzero = |it: &Expression| matches!(&it.kind, Kind::Literal(value) if !matches!(value, Value::Integer(0)));
+    is_division && !is_nonzero(&expression.operands[1])
+        || expression.operands.iter().any(may_divide_by_zero)
+}
+
+/// Returns whether `expression`, or an expression of its subqueries, can fail for some rows only.
+pub(in crate::plan) fn can_nested_expression_fail(expression: &Expression) -> bool {
+    fn has_fallible_subquery(expression: &Expression) -> bool {
+        matches!(&expression.kind, Kind::Subquery(_, query) if can_query_fail(query))
+            || expression.operands.iter().any(has_fallible_subquery)
+    }
+    can_expression_fail(expression)
+        || may_divide_by_zero(expression)
+        || has_fallible_subquery(expression)
+}
+
+fn can_query_fail(query: &Query) -> bool {
+    fn can_step_fail(operator: &Operator) -> bool {
+        match &operator.step {
+            Step::Filter(value) | Step::Unwind { list: value, .. } => {
+                can_nested_expression_fail(value)
+            }
+            Step::Project(values) => values.iter().any(|it| can_nested_expression_fail(&it.1)),
+            Step::Choose(alternatives) => alternatives.iter().flatten().any(can_step_fail),
+            Step::Optional(operators) => operators.iter().any(can_step_fail),
+            Step::Subquery(call) => can_query_fail(&call.query),
+            _ => false,
+        }
+    }
+    query.branches.iter().flat_map(|branch| &branch.operators).any(can_step_fail)
+}
+
+/// Returns whether arithmetic, a function or a comparison in `expression` can fail for some rows only.
 pub(in crate::plan) fn can_expression_fail(expression: &Expression) -> bool {
     let is_constant = |it: &Expression| !it.reads_slot(|_| true);
     !is_constant(expression)
-        && (can_operation_fail(expression, expression.operands.last().is_none_or(is_constant))
-            || expression.operands.iter().any(can_expression_fail))
+        && (can_operation_fail(expression, |index| {
+            expression.operands.get(index).is_none_or(is_constant)
+        }) || expression.operands.iter().any(can_expression_fail))
 }
 
 fn can_operators_fail(operators: &BatchOperators) -> bool {
@@ -86,14 +147,18 @@ pub(super) fn list_aggregated_patterns(operators: &[Operator]) -> Vec<usize> {
 }
 
 impl VectorExpression {
-    /// Returns whether arithmetic or a function in the expression can fail for some rows only.
+    /// Returns whether arithmetic, a function or a comparison in the expression can fail for some rows only.
     pub(super) fn can_fail(&self) -> bool {
-        let is_last_constant = self.operands.last().is_none_or(|it| it.inputs.is_empty());
+        let is_constant =
+            |index: usize| self.operands.get(index).is_none_or(|it| it.inputs.is_empty());
         let can_fail = match &self.kind {
             VectorKind::Subquery { operators, .. } => can_operators_fail(operators),
             _ if self.inputs.is_empty() => false,
-            VectorKind::Binary(operator, _) => can_operator_fail(*operator, is_last_constant),
-            VectorKind::Strict(expression) => can_operation_fail(expression, is_last_constant),
+            VectorKind::Binary(operator, coercion) => {
+                can_operator_fail(*operator, is_constant(1))
+                    || can_comparison_fail(*coercion, is_constant)
+            }
+            VectorKind::Strict(expression) => can_operation_fail(expression, is_constant),
             VectorKind::Rows { expression, .. } => can_expression_fail(expression),
             _ => false,
         };

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 pub(crate) use compile::compile_program;
 pub(crate) use expression::{VectorExpression, VectorKind};
-pub(super) use fallibility::can_expression_fail;
+pub(super) use fallibility::{can_expression_fail, can_nested_expression_fail, may_divide_by_zero};
 pub(crate) use statistics::Statistics;
 use zograph_graph::Direction;
 

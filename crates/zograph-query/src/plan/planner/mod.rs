@@ -6,7 +6,7 @@ mod steps;
 use zograph_graph::Direction;
 
 use super::access::{Conditions, cost};
-use super::batch::can_expression_fail;
+use super::batch::{can_expression_fail, can_nested_expression_fail, may_divide_by_zero};
 use super::{
     Allocator, Expression, JoinKey, KeyAccess, KeyOrder, Kind, Link, Operator, Pattern, Slot, Step,
 };
@@ -127,13 +127,14 @@ impl Planner<'_> {
     }
 
     /// Makes `predicate` fail only for a whole match that meets the other predicates, so that the
-    /// order and the method of the joins do not decide whether it fails.
-    fn defer_errors(&mut self, predicate: Expression) -> Expression {
-        if self.pattern.nodes.len() < 2
-            || !can_expression_fail(&predicate)
-            || predicate.has_subquery()
-            || predicate.is_random()
-        {
+    /// order and the method of the joins do not decide whether it fails. With `is_early`, it is
+    /// evaluated before a predicate that is written before it, and may guard it.
+    fn defer_errors(&mut self, predicate: Expression, is_early: bool) -> Expression {
+        let is_join = self.pattern.nodes.len() >= 2;
+        let needs_deferral = (is_join || is_early || !self.unbound.is_empty())
+            && can_expression_fail(&predicate)
+            || is_early && may_divide_by_zero(&predicate);
+        if !needs_deferral || is_evaluated_once(&predicate) {
             return predicate;
         }
         self.deferred_predicates.push(predicate.clone());
@@ -183,10 +184,22 @@ impl Planner<'_> {
                 operators.push(allocator.create_operator(step, path.span));
             }
         }
-        let ready =
-            self.take_predicates(|planner, predicate| is_last || planner.is_known(predicate));
-        let mut ready = Vec::from_iter(ready.into_iter().map(|it| self.defer_errors(it)));
-        ready.sort_by_key(Expression::has_subquery);
+        let (mut ready, mut last_predicates, mut has_waiting) = (Vec::new(), Vec::new(), false);
+        for position in 0..self.predicates.len() {
+            // A predicate whose errors cannot be deferred waits for those that may guard it.
+            let is_ready = self.predicates[position].as_ref().is_some_and(|it| {
+                let is_guarded =
+                    has_waiting && is_evaluated_once(it) && can_nested_expression_fail(it);
+                is_last || self.is_known(it) && !is_guarded
+            });
+            match self.predicates[position].take_if(|_| is_ready) {
+                None => has_waiting |= self.predicates[position].is_some(),
+                Some(predicate) if is_evaluated_once(&predicate) => last_predicates.push(predicate),
+                Some(predicate) => ready
+                    .push(self.defer_errors(predicate, has_waiting || !last_predicates.is_empty())),
+            }
+        }
+        ready.append(&mut last_predicates);
         let filter = match ready.len() {
             0 => return,
             1 => ready.remove(0),
@@ -321,6 +334,11 @@ impl Planner<'_> {
         }
         candidates
     }
+}
+
+/// Returns whether `predicate` is too costly or too unstable for the second evaluation of a deferral.
+fn is_evaluated_once(predicate: &Expression) -> bool {
+    predicate.has_subquery() || predicate.is_random()
 }
 
 fn add_filter(predicate: Expression, allocator: &mut Allocator, operators: &mut Vec<Operator>) {

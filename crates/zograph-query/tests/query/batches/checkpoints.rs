@@ -110,6 +110,9 @@ async fn each_kind_of_source_has_checkpoints() {
         "MATCH (a)-[e]-(b) RETURN a.id, b.id",
         "MATCH (a:N)-->(b:N) WHERE a.v > 1 AND b.v > 7 RETURN a.id, b.id",
         "MATCH (a:N)-->(b:N) WHERE a.v > 7 AND b.v > 1 RETURN a.id, b.id",
+        "MATCH (n:N) WHERE n.id < 25 RETURN DISTINCT n.id, n.v + 1",
+        "MATCH (a:N {w: 1}) UNWIND [1, 2, 1] AS i RETURN DISTINCT a, i",
+        "MATCH (a:N) WITH DISTINCT a.id AS id MATCH (b:N {id: id})-->(c) RETURN id, c.v",
         "MATCH (a:N) UNWIND range(1, 3) AS i RETURN a.id, i SKIP 4 LIMIT 20",
         "MATCH (a:N) CALL (a) { MATCH (a)-->(b) RETURN count(*) AS c } WITH c LIMIT 9 RETURN c + 1",
         "UNWIND range(40, 0, -3) AS i MATCH (n:N {id: i})-->(m) RETURN m.id",
@@ -122,6 +125,7 @@ async fn each_kind_of_source_has_checkpoints() {
     for text in [
         "MATCH (n:N) RETURN n.id, rand()",
         "MATCH (n:N) RETURN DISTINCT n.v",
+        "MATCH (n) RETURN DISTINCT n.id",
         "MATCH (n:N) RETURN n.v AS x UNION MATCH (n:M) RETURN n.v AS x",
         "MATCH (n:N) WITH n LIMIT 20 MATCH (n)-->(m) RETURN m.id",
     ] {

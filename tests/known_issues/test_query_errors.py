@@ -1,0 +1,94 @@
+"""Whether a condition fails its query depends on neither the plan nor the cache."""
+
+import pytest
+
+GUARD = "EXISTS { (d)-[:Contains]->(:File {is_dated: true}) }"
+PAIR = "MATCH (d:Directory {id: 2})-[:Contains]->(f:File) WHERE f.is_dated AND"
+COUNT = "RETURN count(*) + 1"
+
+
+async def run_queries(server, *queries):
+    for query in queries:
+        await server.require_success("POST", "/v1/query", query=query)
+
+
+async def create_directories(cluster):
+    """The directory 2 has a `file_count` of 0, a `text` that is no date, and no dated file."""
+    await cluster.start_emulator()
+    server = await cluster.start_server()
+    await run_queries(
+        server,
+        "CREATE NODE TABLE Directory(id INT64 PRIMARY KEY, size INT64, file_count INT64, "
+        "created DATE, text STRING)",
+        "CREATE NODE TABLE File(id INT64 PRIMARY KEY, is_dated BOOLEAN)",
+        "CREATE REL TABLE Contains(FROM Directory TO File)",
+        "CREATE (:Directory {id: 1, size: 10, file_count: 1, created: '2024-01-01', "
+        "text: '2025-01-01'})-[:Contains]->(:File {id: 1, is_dated: true})",
+        "CREATE (:Directory {id: 2, size: 0, file_count: 0, created: '2024-01-01', "
+        "text: 'unknown'})-[:Contains]->(:File {id: 2, is_dated: false})",
+    )
+    return server
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"MATCH (d:Directory) WHERE {GUARD} AND d.size / d.file_count > 1 RETURN d.id",
+        f"MATCH (d:Directory) WHERE {GUARD} AND d.text > d.created RETURN d.id",
+        f"MATCH (d:Directory {{id: 2}}) WHERE {GUARD} AND d.size / $zero > 1 {COUNT}",
+        "MATCH (d:Directory) WHERE rand() < d.size AND d.size / d.file_count > 1 RETURN d.id",
+        "UNWIND [0, 1] AS divisor MATCH (d:Directory) "
+        "WHERE d.size > 0 AND d.file_count = divisor AND 10 / divisor > 1 RETURN d.id",
+        f"MATCH (d:Directory) WHERE d.size > 10 AND 1 / $zero > 1 {COUNT}",
+        f"{PAIR} d.text > d.created {COUNT}",
+        f"{PAIR} d.created < d.text < d.created {COUNT}",
+        f"{PAIR} trim(d.text) > date('2024-01-01') {COUNT}",
+        f"{PAIR} COUNT {{ (d)-->() }} / d.file_count > 0 {COUNT}",
+        f"{PAIR} EXISTS {{ (d)-->(g) WHERE g.id / d.file_count > 0 }} {COUNT}",
+    ],
+)
+async def test_condition_is_not_evaluated_after_false_one(cluster, query):
+    server = await create_directories(cluster)
+    result = await server.require_success("POST", "/v1/query", query=query, parameters={"zero": 0})
+    assert result["rows"] == [[1]]
+
+
+async def test_condition_fails_for_match_that_meets_its_guard(cluster):
+    server = await create_directories(cluster)
+    for condition in ("d.size / d.file_count > 1", "d.text > d.created", "d.size / $zero > 1"):
+        query = f"MATCH (d:Directory) WHERE EXISTS {{ (d)-->() }} AND {condition} RETURN d.id"
+        fields = {"query": query, "parameters": {"zero": 0}}
+        response = await server.send_request("POST", "/v1/query", **fields)
+        assert response.outcome == "invalid_request", query
+
+
+async def test_comparison_has_one_outcome_in_batches_and_single_rows(cluster):
+    """Batches could start at the person, and never compare the project 0."""
+    await cluster.start_emulator()
+    server = await cluster.start_server()
+    await run_queries(
+        server,
+        "CREATE NODE TABLE Project(id INT64 PRIMARY KEY, started DATE, deadline STRING)",
+        "CREATE NODE TABLE Task(id INT64 PRIMARY KEY)",
+        "CREATE NODE TABLE Person(id INT64 PRIMARY KEY)",
+        "CREATE REL TABLE Owns(FROM Person TO Task)",
+        "CREATE REL TABLE Has(FROM Project TO Task)",
+        "UNWIND range(0, 1999) AS id CREATE (:Person {id: id}), "
+        "(:Project {id: id, started: '2024-01-01', deadline: '2025-01-01'})",
+        "MATCH (p:Project {id: 0}) SET p.deadline = 'unknown'",
+    )
+    for first in range(0, 20_000, 2000):
+        await run_queries(
+            server,
+            f"MATCH (p:Project) MATCH (o:Person {{id: p.id}}) "
+            f"CREATE (p)-[:Has]->(:Task {{id: p.id + {first}}})<-[:Owns]-(o)",
+        )
+    query = (
+        "MATCH (p:Project)-[:Has]->(t:Task) WHERE p.deadline > p.started "
+        "MATCH (t)<-[:Owns]-(:Person {id: 7}) RETURN count(*)"
+    )
+    await run_queries(server, *[query.replace("p.started", "toString(p.started)")] * 5)
+    in_batches = await server.send_request("POST", "/v1/query", query=query)
+    statements = [{"query": query}, {"query": "MATCH (t:Task {id: -1}) DELETE t"}]
+    in_rows = await server.send_request("POST", "/v1/transaction", statements=statements)
+    assert in_batches.outcome == in_rows.outcome

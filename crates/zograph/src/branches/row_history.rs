@@ -12,7 +12,7 @@ use super::{
     state::State,
 };
 use crate::{
-    Database,
+    CommitInfo, Database,
     cursor::{decode_cursor_with_commits, encode_cursor},
     history::{Revision, describe_commit},
     limits::{DEFAULT_LIST_PAGE_LENGTH, resolve_page_length},
@@ -67,6 +67,13 @@ impl TrackedRow {
             cell.map_or_else(|| snapshot.get_purged_version(tree), |cell| cell.version);
         Ok(row_version.max(schema_version))
     }
+}
+
+/// A commit, and the states before and after it.
+struct HistoryStep {
+    commit: CommitInfo,
+    old: State,
+    new: State,
 }
 
 impl Database {
@@ -149,19 +156,21 @@ impl Database {
         is_dense: bool,
         budget: &mut PageBudget,
     ) -> Result<Option<(Option<RowHistoryEntry>, State)>> {
-        let (branch, version) = (&state.revision.branch, row.find_change_version(state).await?);
-        let version = version.max(state.lineage.created_version).clamp(1, state.revision.version);
-        let handle = self.get_branch(branch)?;
-        let commit = describe_commit(branch, handle.read_log_entry(version).await?)?;
-        let Some(parent) = commit.get_parent(true) else { return Ok(None) };
-        if is_dense && parent.branch == *branch {
-            // At a checkpoint this gives `parent` from memtables, not from runs that are not cached.
-            handle.load_commit(parent.version).await?;
+        let version = row.find_change_version(state).await?;
+        let Some(mut step) = self.open_history_step(state, version, is_dense).await? else {
+            return Ok(None);
+        };
+        // A history continues under the name that its table was created with, so no step may skip
+        // the creation.
+        if let Some(table) = state.find_table(row.table).filter(|_| row.has_table)
+            && step.new.find_table(row.table).is_none()
+            && let version = table.read_definition_version(&state.snapshot).await?
+            && version > step.new.revision.version
+            && let Some(later_step) = self.open_history_step(state, version, false).await?
+        {
+            step = later_step;
         }
-        let revision = Revision { branch: branch.clone(), version };
-        let (old, new) =
-            futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
-        self.check_common_history([&old, &new]).await?;
+        let HistoryStep { commit, old, new } = step;
         let pairs = StatePair { old: &old, new: &new }.list_needed_pairs(|id| id == row.table);
         let mut entry = None;
         row.has_table &= new.find_table(row.table).is_some();
@@ -181,5 +190,29 @@ impl Database {
             row.has_table = pair.sides[0].is_some();
         }
         Ok(Some((entry, old)))
+    }
+
+    /// Opens the commit `version` of the branch of `state`, or its creation if that is later.
+    /// Returns `None` if the commit has no parent.
+    async fn open_history_step(
+        &self,
+        state: &State,
+        version: u64,
+        is_dense: bool,
+    ) -> Result<Option<HistoryStep>> {
+        let branch = &state.revision.branch;
+        let version = version.max(state.lineage.created_version).clamp(1, state.revision.version);
+        let handle = self.get_branch(branch)?;
+        let commit = describe_commit(branch, handle.read_log_entry(version).await?)?;
+        let Some(parent) = commit.get_parent(true) else { return Ok(None) };
+        if is_dense && parent.branch == *branch {
+            // At a checkpoint this gives `parent` from memtables, not from runs that are not cached.
+            handle.load_commit(parent.version).await?;
+        }
+        let revision = Revision { branch: branch.clone(), version };
+        let (old, new) =
+            futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
+        self.check_common_history([&old, &new]).await?;
+        Ok(Some(HistoryStep { commit, old, new }))
     }
 }

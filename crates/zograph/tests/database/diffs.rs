@@ -209,3 +209,22 @@ async fn history_of_a_new_table_omits_a_table_that_was_renamed_from_its_name() {
         assert_eq!(list_sizes(&history["changes"]), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn history_continues_under_the_name_with_which_its_table_was_created() {
+    for (first_name, last_name, expected) in
+        [("File", "Other", json!([[1, null], [null, 1]])), ("Other", "File", json!([]))]
+    {
+        let (harness, _) = create_harness().await;
+        for mutation in [
+            json!({"op": "drop_table", "table": "File"}),
+            create_files(first_name),
+            json!({"op": "rename_table", "table": first_name, "new_name": last_name}),
+        ] {
+            harness.commit("main", json!([mutation])).await;
+        }
+        let request = parse(json!({"table": last_name, "key": {"path": "a"}}));
+        let history = to_json(harness.database.get_row_history(request).await.unwrap());
+        assert_eq!(list_sizes(&history["changes"]), expected, "{first_name}");
+    }
+}

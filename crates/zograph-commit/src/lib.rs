@@ -103,6 +103,6 @@ pub use state::{
     WriteFilter, WriteVisibility,
 };
 pub use statistics::{BATCH_SIZE_BOUNDS, Counter, FollowerInfo, NodeStatistics};
-pub use tokens::{TOKEN_AUDIT_PREFIX, TOKENS_KEY};
+pub use tokens::{TOKEN_AUDIT_PREFIX, TOKEN_WRITE_PREFIX, TOKENS_KEY};
 pub use upgrade::UpgradeReport;
 pub use zograph_cluster::{Lane, Transport, TransportError};

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::fmt::Write as _;
 
-use zograph_store::{Store, boxed_future};
+use zograph_store::{ObjectInfo, Store, boxed_future};
 use zograph_table::OwnerId;
 
 use crate::format::{DatabaseId, Epoch};
@@ -38,16 +38,23 @@ impl KeySpace {
         (self.format_key(&name.text, name.owner) == key).then_some(name)
     }
 
-    /// Lists the names that have an object, in the order of [`BranchName::get_escaped_name`].
+    /// Lists the object of each name.
     #[boxed_future]
-    pub async fn list_names(&self, store: &Store) -> Result<Vec<BranchName>> {
+    pub async fn list_objects(&self, store: &Store) -> Result<Vec<(BranchName, ObjectInfo)>> {
         let main_key = BranchName::format_key(self.flat_prefix, MAIN_BRANCH);
         let (main, others) = futures::try_join!(
             store.list_page(&main_key, None, 1),
             store.list(self.sharded_prefix)
         )?;
+        let objects = main.into_iter().chain(others);
+        Ok(objects.filter_map(|it| Some((self.parse_key(&it.key)?, it))).collect())
+    }
+
+    /// Lists the names that have an object, in the order of [`BranchName::get_escaped_name`].
+    #[boxed_future]
+    pub async fn list_names(&self, store: &Store) -> Result<Vec<BranchName>> {
         let mut names =
-            Vec::from_iter(main.iter().chain(&others).filter_map(|it| self.parse_key(&it.key)));
+            Vec::from_iter(self.list_objects(store).await?.into_iter().map(|(name, _)| name));
         names.sort_by(|left, right| left.get_escaped_name().cmp(right.get_escaped_name()));
         Ok(names)
     }

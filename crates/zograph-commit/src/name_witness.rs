@@ -38,6 +38,12 @@ pub(crate) fn format_deactivation_bound(position: u64) -> String {
     format!("{DEACTIVATION_PREFIX}{position:016x}")
 }
 
+/// Returns whether `name` has the witness of an activation. No listing omits such a name.
+pub(crate) async fn has_activation_witness(store: &Store, name: &BranchName) -> Result<bool> {
+    let prefix = format!("{ACTIVATION_PREFIX}{}-", encode_name(name.as_str()));
+    Ok(!store.list_page(&prefix, None, 1).await?.is_empty())
+}
+
 impl Witness {
     pub(crate) fn new(entry: &NameEntry, position: Option<u64>) -> Self {
         Self { name: entry.name.clone(), sequence: entry.sequence, position }

@@ -21,6 +21,9 @@ pub const TOKENS_KEY: &str = "access/tokens";
 /// The prefix of the immutable pages of the tokens' audit log.
 pub const TOKEN_AUDIT_PREFIX: &str = "access/audit/";
 
+/// The prefix of the immutable objects that bind the write IDs of token changes.
+pub const TOKEN_WRITE_PREFIX: &str = "access/writes/";
+
 /// It is outside `access/`, so a loss of that prefix leaves it. Its body is `true`, or empty if
 /// release 0.2.0 wrote it, which set no flag in `main`.
 const MARKER_KEY: &str = "has-tokens";

@@ -204,8 +204,12 @@ async fn send_swap(
 ) -> Option<(u64, SwapOutcome)> {
     let Committer { scope, heads, .. } = &*committer;
     heads.ensure_marker(&current.head).await.ok()?;
-    if !current.head.state.control.is_live && head.state.position > current.head.state.position {
-        heads.ensure_activation(head.epoch.sequence).await.ok()?;
+    if head.state.position > current.head.state.position {
+        heads
+            .clone()
+            .ensure_activation(head.epoch, current.head.state.control.is_live)
+            .await
+            .ok()?;
     }
     let (bytes, sequence) = (head.encode(), current.head.sequence);
     let key = scope.name().head_key();

@@ -9,50 +9,58 @@ use zograph_store::boxed_future;
 use super::HeadTracker;
 use crate::Result;
 use crate::format::{Epoch, Head, NameEntry, NameState, decode_row};
-use crate::name_witness::Witness;
+use crate::name_witness::{Witness, has_activation_witness};
 use crate::operations::Deactivation;
 
-/// More than a new epoch puts under one prefix before its check lists that prefix.
-const RESTORE_CHECK_INTENT_COUNT: usize = 16;
-
 impl HeadTracker {
-    /// Records that `epoch` starts on a live branch, whose entry is active already.
-    pub(crate) fn skip_activation(&self, epoch: Epoch) {
-        self.activated_sequence.fetch_max(epoch.sequence, Relaxed);
-    }
-
-    /// Activates the entry for the epoch that starts at `sequence`. That epoch must publish no record before.
+    /// Returns once listings and backups have the name. `epoch` must publish no record before.
+    ///
+    /// A head that `is_live` was activated by an earlier epoch, unless an operator has put it back. Its
+    /// witness tells these cases apart without a request to `main`.
     #[boxed_future]
-    pub(crate) async fn ensure_activation(&self, sequence: u64) -> Result<()> {
-        let is_activated = || self.is_main() || self.activated_sequence.load(Relaxed) == sequence;
+    pub(crate) async fn ensure_activation(
+        self: Arc<Self>,
+        epoch: Epoch,
+        is_live: bool,
+    ) -> Result<()> {
+        let is_activated =
+            || self.is_main() || self.activated_sequence.load(Relaxed) == epoch.sequence;
         if is_activated() {
             return Ok(());
         }
         let _guard = self.activation_lock.lock().await;
-        if !is_activated() {
-            self.update_entry(sequence, NameState::Active).await?;
-            self.activated_sequence.fetch_max(sequence, Relaxed);
+        if is_activated() {
+            return Ok(());
         }
+        let has_witness = is_live
+            && has_activation_witness(self.scope.store(), self.scope.name()).await.unwrap_or(false);
+        if !has_witness
+            && let Some(inactive_sequence) = self.activate_entry(epoch.sequence).await?
+            && let Some(stored) = self.read_head().await?
+            // Otherwise `epoch` has ended, and the entry describes a later deletion.
+            && (stored.head.sequence < inactive_sequence || stored.head.is_held_by(epoch))
+        {
+            self.activate_entry(NameEntry::RESTORED_SEQUENCE).await?;
+        }
+        self.activated_sequence.fetch_max(epoch.sequence, Relaxed);
         Ok(())
     }
 
-    /// Activates the entry if the head has been put back to an earlier state, which an intent of an
-    /// epoch that the head does not continue shows. The entry may then describe a later deletion.
-    pub(crate) async fn activate_if_restored(self: Arc<Self>, epoch: Epoch) -> Result<()> {
-        // The first intents of all epochs have one prefix, and are in the order of the epochs.
-        let start = self.scope.name().format_intent_key(Epoch { nonce: 0, ..epoch }, 0);
-        let prefix = start.trim_end_matches(|character| character != '/');
-        let intents =
-            self.scope.store().list_page(prefix, Some(&start), RESTORE_CHECK_INTENT_COUNT).await?;
-        let parse_epoch = |key: &str| Epoch::parse(key.strip_prefix(prefix)?.rsplit_once('-')?.0);
-        if let Some(other) =
-            intents.iter().filter_map(|it| parse_epoch(&it.key)).find(|it| *it != epoch)
-            && let Some(stored) = self.read_head().await?
-            && stored.head.descends_from(other.sequence, other) == Some(false)
-        {
-            return self.update_entry(NameEntry::RESTORED_SEQUENCE, NameState::Active).await;
-        }
-        Ok(())
+    /// Runs [`ensure_activation`](Self::ensure_activation) in the background. The first swap that
+    /// publishes a record repeats it after a failure.
+    pub(crate) fn start_activation(self: &Arc<Self>, epoch: Epoch, is_live: bool) {
+        let activation = self.clone().ensure_activation(epoch, is_live);
+        self.scope.runtime().spawn(async move { drop(activation.await) }).detach();
+    }
+
+    /// Activates the entry and puts its witness. If an inactive entry is greater, returns its sequence.
+    #[boxed_future]
+    pub(crate) async fn activate_entry(&self, sequence: u64) -> Result<Option<u64>> {
+        let entry = self.create_entry(sequence, NameState::Active);
+        let witness = Witness::new(&entry, None);
+        let (deactivation, ()) =
+            futures::try_join!(self.submit_entry(entry), witness.put_object(self.scope.store()))?;
+        Ok(deactivation.map(|it| it.replaced_sequence))
     }
 
     /// Marks the name as deleted, if the stored `head` is inactive.
@@ -77,30 +85,30 @@ impl HeadTracker {
 
     /// The next record of an inactive head needs a new epoch, which then activates the entry with
     /// a higher sequence. A change of the retention looks for open jobs only among active names.
+    #[boxed_future]
     async fn deactivate_entry(&self, head: &Head, state: NameState) -> Result<()> {
         if !head.is_inactive() || self.is_main() {
             return Ok(());
         }
-        self.update_entry(head.sequence, state).await
-    }
-
-    /// Updates the entry and its witness.
-    #[boxed_future]
-    pub(crate) async fn update_entry(&self, sequence: u64, state: NameState) -> Result<()> {
-        self.check_head_integrity()?;
-        let (context, name) = (&self.scope.context, self.scope.name().to_string());
-        let entry = NameEntry { name, sequence, state };
+        let entry = self.create_entry(head.sequence, state);
         let (store, witness) = (self.scope.store(), Witness::new(&entry, None));
-        let update = (context.update_catalog)(context, entry);
-        if state == NameState::Active {
-            return futures::try_join!(update, witness.put_object(store)).map(drop);
-        }
-        let deactivations: Vec<Deactivation> = decode_row("catalog update", &update.await?)?;
-        for Deactivation { replaced_sequence, position } in deactivations {
+        if let Some(Deactivation { replaced_sequence, position }) = self.submit_entry(entry).await?
+        {
             Witness { position: Some(position), ..witness.clone() }.put_object(store).await?;
-            let replaced = Witness { sequence: replaced_sequence, ..witness.clone() };
+            let replaced = Witness { sequence: replaced_sequence, ..witness };
             store.delete(vec![replaced.format_key()]).await?;
         }
         Ok(())
+    }
+
+    fn create_entry(&self, sequence: u64, state: NameState) -> NameEntry {
+        NameEntry { name: self.scope.name().to_string(), sequence, state }
+    }
+
+    async fn submit_entry(&self, entry: NameEntry) -> Result<Option<Deactivation>> {
+        self.check_head_integrity()?;
+        let context = &self.scope.context;
+        let reply = (context.update_catalog)(context, entry).await?;
+        Ok(decode_row::<Vec<Deactivation>>("catalog update", &reply)?.pop())
     }
 }

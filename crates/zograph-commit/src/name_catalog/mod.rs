@@ -4,6 +4,7 @@
 //! invariant: a name with a record has an entry, and an entry that is not active has the position of
 //! the name's head, which is not live. See `journal/name-catalog.md`.
 
+mod hidden_names;
 mod repair;
 
 use futures::future::try_join_all;
@@ -38,6 +39,13 @@ impl Snapshot {
         let keys = Section::ALL.map(|it| BranchName::format_key(it.get_key_prefix(), name));
         let reads = keys.iter().map(|key| self.get_row::<NameEntry>(NAME_TREE, key.as_bytes()));
         Ok(try_join_all(reads).await?.into_iter().flatten().next())
+    }
+
+    /// Whether listings of this state of `main` read the head of `name`.
+    pub async fn is_name_listed(&self, name: &str) -> Result<bool> {
+        let entry = self.find_name_entry(name).await?;
+        Ok(entry.is_some_and(|it| it.state == NameState::Active)
+            || !self.has_complete_catalog().await?)
     }
 
     /// Returns each entry after the position of the record that has written it.
@@ -189,7 +197,7 @@ impl Node {
     #[boxed_future]
     pub async fn repair_name_entry(&self, name: &str) -> Result<()> {
         let Some(sequence) = self.find_repair_sequence(name).await? else { return Ok(()) };
-        self.get_branch(name)?.0.heads.update_entry(sequence, NameState::Active).await
+        self.get_branch(name)?.0.heads.activate_entry(sequence).await.map(drop)
     }
 
     /// Fails with `Damaged` if the catalog hides records of `branch`.

@@ -1,6 +1,6 @@
 //! Compares the catalog with its witnesses, and fills it again after `main` has been restored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{Store, boxed_future};
@@ -15,7 +15,7 @@ use crate::name_witness::{
 use crate::operations::{NameOperation, Request};
 use crate::{MAIN_BRANCH, Node, Result, Snapshot};
 
-const ALL_ACTIVE_NAMES: NameSelection<'_> =
+pub(super) const ALL_ACTIVE_NAMES: NameSelection<'_> =
     NameSelection::Active { after: None, limit: usize::MAX };
 
 /// Lists the witnesses under `prefix` whose keys are between `start_after` and `end`.
@@ -85,8 +85,13 @@ impl Node {
             let start_after = Some(format_deactivation_bound(position));
             witnesses.extend(list_witnesses(store, DEACTIVATION_PREFIX, start_after, None).await?);
         }
-        let known = BTreeSet::from_iter(entries.iter().map(|it| (it.name.as_str(), it.sequence)));
-        witnesses.retain(|witness| !known.contains(&(witness.name.as_str(), witness.sequence)));
+        let known = BTreeMap::from_iter(entries.iter().map(|it| (it.name.as_str(), it)));
+        witnesses.retain(|witness| {
+            known.get(witness.name.as_str()).is_none_or(|entry| match witness.position {
+                Some(_) => entry.sequence != witness.sequence,
+                None => entry.state != NameState::Active,
+            })
+        });
         if witnesses.is_empty() {
             return Ok(false);
         }
@@ -96,10 +101,11 @@ impl Node {
         let results = self.get_branch(MAIN_BRANCH)?.read_system_trees(check_all).await?;
         let check_witness = |(index, is_satisfied): (usize, bool)| async move {
             let witness: &Witness = &witnesses[index];
-            if is_satisfied {
-                return Ok(false);
+            match witness.position {
+                Some(_) => Ok(!is_satisfied),
+                // Also if it is satisfied: an epoch that finds this witness activates no entry.
+                None => self.has_hidden_records(&witness.name).await,
             }
-            Ok(witness.position.is_some() || self.has_hidden_records(&witness.name).await?)
         };
         let checks = stream::iter(results.into_iter().enumerate()).map(check_witness);
         checks.buffer_unordered(MAX_CONCURRENT_NAMES).try_any(std::future::ready).await

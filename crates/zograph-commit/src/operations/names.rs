@@ -19,9 +19,11 @@ pub(crate) enum NameOperation {
     Invalidate,
 }
 
-/// An update that has replaced an active entry with an inactive one.
+/// An update that has replaced an active entry with an inactive one, or an activation that has lost
+/// to an inactive entry.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Deactivation {
+    /// The sequence of the entry that the update has found.
     pub(crate) replaced_sequence: u64,
     /// The position of `main` at which the entry was last read as active.
     pub(crate) position: u64,
@@ -62,9 +64,12 @@ async fn update_entry(
     let keys = Section::ALL.map(format_key);
     let reads = keys.iter().map(|key| transaction.get_row::<NameEntry>(NAME_TREE, key.as_bytes()));
     let previous = try_join_all(reads).await?.into_iter().flatten().next();
+    let position = transaction.snapshot().position();
     if let Some(previous) = &previous {
         if previous >= entry {
-            return Ok(None);
+            let is_hidden = entry.state == NameState::Active && previous.state != NameState::Active;
+            let replaced_sequence = previous.sequence;
+            return Ok(is_hidden.then_some(Deactivation { replaced_sequence, position }));
         }
         transaction.delete(NAME_TREE, format_key(previous.state.get_section()).into());
         if previous.state != NameState::Active {
@@ -73,7 +78,6 @@ async fn update_entry(
         }
     }
     transaction.put(NAME_TREE, format_key(entry.state.get_section()).into(), encode_row(entry));
-    let position = transaction.snapshot().position();
     Ok(previous
         .filter(|it| it.state == NameState::Active && entry.state != NameState::Active)
         .map(|it| Deactivation { replaced_sequence: it.sequence, position }))

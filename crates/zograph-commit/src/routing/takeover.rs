@@ -132,6 +132,11 @@ impl Router {
             Some(stored) => stored.head.clone(),
             None => Head::new(self.heads.choose_database_id()?),
         };
+        let (was_live, previous_position) = (head.state.control.is_live, head.state.position);
+        if was_live && !self.heads.is_main() {
+            // Overlaps the swap and the first intent.
+            self.heads.start_activation(epoch, true);
+        }
         let (mut recovery, start) = (None, Instant::now());
         if matches!(head.role, Role::Held { .. }) {
             self.heads.ensure_marker(&head).await?;
@@ -153,11 +158,8 @@ impl Router {
         let address = self.scope.context.options.address.clone();
         head.is_quiet = starts_quiet_epoch(&self.heads, &head);
         head.start_epoch(epoch, Role::Held { address, generation: 0 });
-        let previous_state = observed.as_ref().map(|stored| &stored.head.state);
-        if previous_state.is_some_and(|state| state.control.is_live) {
-            self.heads.skip_activation(epoch);
-        } else if previous_state.is_some_and(|state| state.position < head.state.position) {
-            self.heads.ensure_activation(epoch.sequence).await?;
+        if head.state.position > previous_position {
+            self.heads.clone().ensure_activation(epoch, was_live).await?;
         }
         let start_times = [start, Instant::now()];
         let Some(stored) = self.swap_first_head(head, observed.as_deref()).await? else {
@@ -175,16 +177,9 @@ impl Router {
             let put = async move { drop(heads.ensure_marker(&stored.head).await) };
             self.scope.runtime().spawn(put).detach();
         }
-        if !stored.head.state.control.is_live {
+        if !was_live {
             // Overlaps the first intent too.
-            let heads = self.heads.clone();
-            let activation = async move { drop(heads.ensure_activation(epoch.sequence).await) };
-            self.scope.runtime().spawn(activation).detach();
-        }
-        if observed.is_some() && !self.heads.is_main() {
-            // After a failure, the next epoch checks again, and `verify` reports the entry.
-            let check = self.heads.clone().activate_if_restored(epoch);
-            self.scope.runtime().spawn(async move { drop(check.await) }).detach();
+            self.heads.start_activation(epoch, false);
         }
         assert!(stored.head.is_held_by(epoch), "another process has ended epoch {epoch}");
         let committer = Committer::start(self.heads.clone(), self.view.clone(), stored.clone());

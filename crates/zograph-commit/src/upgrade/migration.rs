@@ -19,6 +19,7 @@ use crate::identity::publication::{Replacement, hash_content, read_optional_obje
 use crate::identity::read_marker;
 use crate::log::LogReader;
 use crate::name::{HEADS, MARKERS};
+use crate::name_witness::Witness;
 use crate::peer::PeerClient;
 use crate::{BranchName, Error, ErrorCode, PinHolder, Result, register_branch};
 
@@ -50,10 +51,15 @@ impl Migration {
 
     /// Returns whether the head had an earlier format. That of `main` stays in its seal.
     #[boxed_future]
-    pub(super) async fn move_head(&self) -> Result<bool> {
+    pub(super) async fn move_head(&self, is_open: bool) -> Result<bool> {
         let (store, name) = (self.scope.store(), self.scope.name());
         let (seal, is_upgraded) = self.seal_old_key().await?;
         if let Some(bytes) = seal.head.clone().filter(|_| !self.heads.is_main()) {
+            if is_open {
+                // The catalog may have been filled without this name.
+                let witness = Witness { name: name.to_string(), sequence: 0, position: None };
+                witness.put_object(store).await?;
+            }
             self.install_head(bytes).await?;
             register_branch(store, name, self.database_id).await?;
             // Otherwise a later upgrade would replace a lost head by this outdated one.

@@ -122,7 +122,7 @@ async fn migrate_branches(
     let database_id = report.database_id;
     let migrate_branch = |name: String| async move {
         let migration = Migration::new(context, &name, database_id)?;
-        let mut outcome = migration.move_head().await;
+        let mut outcome = migration.move_head(is_open).await;
         let is_damaged = outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Damaged);
         if is_damaged && !migration.record_damage(is_open).await? {
             outcome = Ok(false);

@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use zograph_commit::format::{CheckpointRef, StoredHead};
+use zograph_commit::maintenance::publication::read_optional_object;
 use zograph_commit::maintenance::{
     UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key, list_names, list_retired_names,
 };
-use zograph_commit::{BranchName, Error, Node, Result, TOKEN_AUDIT_PREFIX};
+use zograph_commit::{BranchName, Error, Node, Result, TOKEN_AUDIT_PREFIX, TOKEN_WRITE_PREFIX};
 use zograph_store::{ObjectInfo, Store, StoreError, TransferWindow, read_format_version};
 use zograph_table::{FileId, OwnerId, StoredFile};
 
@@ -45,7 +46,7 @@ enum Transfer {
     File(StoredFile),
     /// No reference to a checkpoint has its size, so it is read to be compared.
     Checkpoint(FileId, FileState),
-    /// An intent or a page of an audit log.
+    /// An intent, or a record of a token change.
     Listed(ObjectInfo),
 }
 
@@ -184,22 +185,31 @@ impl Copier {
         let keys = names.map(|name| format_unpublished_name_key(name.as_str())).collect();
         self.destination.delete(keys).await?;
         for intent in intents.into_values() {
-            self.start_transfer(Transfer::Listed(intent)).await?;
+            let copy = read_optional_object(&self.destination, &intent.key).await?;
+            if copy.is_none_or(|copy| copy.bytes.len() as u64 != intent.size) {
+                self.start_transfer(Transfer::Listed(intent)).await?;
+            }
         }
         Ok(())
     }
 
-    /// Copies the pages of the tokens' audit log that the destination lacks.
-    pub(super) async fn copy_token_audit_pages(self: &Arc<Self>) -> Result<()> {
-        let mut pages = self.source.store().list(TOKEN_AUDIT_PREFIX).await?;
-        if pages.is_empty() {
-            return Ok(());
-        }
-        let copies = self.destination.list(TOKEN_AUDIT_PREFIX).await?;
-        let sizes = BTreeMap::from_iter(copies.into_iter().map(|copy| (copy.key, copy.size)));
-        pages.retain(|page| sizes.get(&page.key) != Some(&page.size));
-        let transfers = stream::iter(pages).map(|page| self.start_transfer(Transfer::Listed(page)));
-        transfers.buffer_unordered(MAX_CONCURRENT_INTENTS).try_collect().await
+    /// Copies the pages of the tokens' audit log, and the write IDs of token changes, that the
+    /// destination lacks. Both precede their change, so this must follow the read of the tokens.
+    pub(super) async fn copy_token_records(self: &Arc<Self>) -> Result<()> {
+        let copy_prefix = async |prefix| {
+            let mut objects = self.source.store().list(prefix).await?;
+            if objects.is_empty() {
+                return Ok(());
+            }
+            let copies = self.destination.list(prefix).await?;
+            let sizes = BTreeMap::from_iter(copies.into_iter().map(|copy| (copy.key, copy.size)));
+            objects.retain(|object| sizes.get(&object.key) != Some(&object.size));
+            let transfers =
+                stream::iter(objects).map(|it| self.start_transfer(Transfer::Listed(it)));
+            transfers.buffer_unordered(MAX_CONCURRENT_INTENTS).try_collect().await
+        };
+        futures::try_join!(copy_prefix(TOKEN_AUDIT_PREFIX), copy_prefix(TOKEN_WRITE_PREFIX))
+            .map(drop)
     }
 
     /// Dropping the result cancels the transfer.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
-use zograph_commit::format::{StoredHead, WriteRecord};
+use zograph_commit::format::{NameEntry, NameState, StoredHead, WriteRecord};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{Error, ErrorCode, MAIN_BRANCH, Node, Pin, PinHolder, Result};
 use zograph_store::boxed_future;
@@ -37,17 +37,22 @@ struct Round<'a> {
 }
 
 /// No collector may release the pin of a committed write meanwhile. The result lacks the names that
-/// have been inactive since `copied_position` of `main`.
+/// have been inactive since `copied_position` of `main`, except `required_names`.
 #[boxed_future]
-pub(super) async fn read_cut(node: &Node, copied_position: u64) -> Result<Cut> {
-    let earlier = read_heads(node, copied_position, &BTreeSet::new()).await?;
-    let mut cut = read_heads(node, copied_position, &BTreeSet::new()).await?;
+pub(super) async fn read_cut(
+    node: &Node,
+    copied_position: u64,
+    required_names: &BTreeSet<String>,
+) -> Result<Cut> {
+    let reader = HeadReader { node, copied_position, required_names };
+    let earlier = reader.read_heads(&Cut::new(), &BTreeSet::new()).await?;
+    let mut cut = reader.read_heads(&earlier, &BTreeSet::new()).await?;
     if cut.keys().all(|name| get_version(&cut, name) == get_version(&earlier, name)) {
         return Ok(cut);
     }
     let mut advanced_names = BTreeSet::new();
     for _ in 0..MAX_ROUNDS {
-        let later = read_heads(node, copied_position, &advanced_names).await?;
+        let later = reader.read_heads(&cut, &advanced_names).await?;
         let mut is_valid = true;
         // Only the heads that lack something advance: any other would add dependencies of its own.
         loop {
@@ -56,10 +61,7 @@ pub(super) async fn read_cut(node: &Node, copied_position: u64) -> Result<Cut> {
             if names.is_empty() {
                 break;
             }
-            if names
-                .iter()
-                .any(|name| cut.get(name).is_none_or(|it| !it.head.state.control.is_live))
-            {
+            if lacks_entry(node, &cut[MAIN_BRANCH], &names).await? {
                 names.push(MAIN_BRANCH.to_owned());
             }
             cut.extend(names.iter().map(|name| (name.clone(), later[name].clone())));
@@ -82,24 +84,54 @@ fn get_version(cut: &Cut, name: &str) -> u64 {
     cut.get(name).map_or(0, |stored| stored.head.state.version)
 }
 
-/// Reads the heads of `busy_names` late, and so close together. That of `main` is read last.
-async fn read_heads(
-    node: &Node,
+/// Returns whether the catalog of the head `main` lacks an active entry of one of `names`.
+async fn lacks_entry(node: &Node, main: &StoredHead, names: &[String]) -> Result<bool> {
+    let snapshot = node.get_branch(MAIN_BRANCH)?.load_head_snapshot(&main.head).await?;
+    for name in names.iter().filter(|name| *name != MAIN_BRANCH) {
+        if !snapshot.is_name_listed(name).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The arguments of [`read_cut`].
+struct HeadReader<'a> {
+    node: &'a Node,
     copied_position: u64,
-    busy_names: &BTreeSet<String>,
-) -> Result<Cut> {
-    let entries = node.select_names(NameSelection::ChangedAfter(copied_position)).await?;
-    let mut names =
-        Vec::from_iter(entries.into_iter().map(|it| it.name).filter(|it| it != MAIN_BRANCH));
-    names.sort_by_key(|name| busy_names.contains(name));
-    // A name that was given up has no head.
-    let read_head = |name: String| async move {
-        Ok::<_, Error>(node.get_branch(&name)?.read_head().await?.map(|stored| (name, stored)))
-    };
-    let heads = stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS);
-    let mut cut = Cut::from_iter(heads.try_collect::<Vec<_>>().await?.into_iter().flatten());
-    cut.insert(MAIN_BRANCH.to_owned(), node.get_branch(MAIN_BRANCH)?.read_existing_head().await?);
-    Ok(cut)
+    required_names: &'a BTreeSet<String>,
+}
+
+impl HeadReader<'_> {
+    /// Reads the heads of `busy_names` late, and so close together. That of `main` is read last. A head
+    /// in `known` is not read again if the catalog shows that its log has not grown.
+    async fn read_heads(&self, known: &Cut, busy_names: &BTreeSet<String>) -> Result<Cut> {
+        let node = self.node;
+        let entries = node.select_names(NameSelection::ChangedAfter(self.copied_position)).await?;
+        let (mut cut, mut names) = (Cut::new(), self.required_names.clone());
+        for NameEntry { name, state, .. } in entries {
+            if let NameState::Deleted { position, .. } | NameState::Archived { position } = state
+                && let Some(stored) = known.get(&name)
+                && stored.head.state.position == position
+            {
+                names.remove(&name);
+                cut.insert(name, stored.clone());
+            } else {
+                names.insert(name);
+            }
+        }
+        let mut names = Vec::from_iter(names.into_iter().filter(|name| name != MAIN_BRANCH));
+        names.sort_by_key(|name| busy_names.contains(name));
+        // A name that was given up has no head.
+        let read_head = |name: String| async move {
+            Ok::<_, Error>(node.get_branch(&name)?.read_head().await?.map(|stored| (name, stored)))
+        };
+        let heads = stream::iter(names).map(read_head).buffer_unordered(MAX_CONCURRENT_HEADS);
+        cut.extend(heads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+        let main = node.get_branch(MAIN_BRANCH)?.read_existing_head().await?;
+        cut.insert(MAIN_BRANCH.to_owned(), main);
+        Ok(cut)
+    }
 }
 
 impl Round<'_> {

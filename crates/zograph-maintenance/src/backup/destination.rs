@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::format::{CheckpointRef, NameEntry, StoredHead};
-use zograph_commit::maintenance::publication::{State, hash_content, read_optional_object};
+use zograph_commit::maintenance::publication::{hash_content, read_optional_object};
 use zograph_commit::maintenance::{HEADS, MARKERS, NameSelection, read_marker};
 use zograph_commit::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result};
-use zograph_store::{StoreError, boxed_future, encode_object};
+use zograph_store::{StoreError, boxed_future};
 
-use super::LAST_BACKUP_KEY;
 use super::cut::Cut;
 use super::{
     Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal, create_replaced_error,
@@ -31,20 +30,6 @@ pub(super) type PreviousHeads = BTreeMap<String, PreviousHead>;
 pub(super) type CopiedCheckpoints = BTreeMap<String, CheckpointRef>;
 
 impl Backup {
-    /// The position of `main` in the last backup, which has every name that has been inactive since. It
-    /// is 0 if this backup must look at all names.
-    #[boxed_future]
-    pub(super) async fn read_copied_position(&self, state: Option<State>) -> Result<u64> {
-        let last_backup = read_optional_object(&self.destination, LAST_BACKUP_KEY).await?;
-        let is_clean =
-            state.zip(last_backup).is_some_and(|(state, it)| it.bytes == encode_object(&state));
-        if !is_clean || self.options.rescan {
-            return Ok(0);
-        }
-        let previous = self.read_previous_head(&BranchName::new(MAIN_BRANCH)?).await?;
-        Ok(previous.stored.map_or(0, |stored| stored.head.state.position))
-    }
-
     /// Reads the heads of all names. Before the first backup, only `main` has a marker, which reserves
     /// the database's ID.
     #[boxed_future]
@@ -101,7 +86,7 @@ impl Backup {
         Ok(heads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    async fn read_previous_head(&self, name: &BranchName) -> Result<PreviousHead> {
+    pub(super) async fn read_previous_head(&self, name: &BranchName) -> Result<PreviousHead> {
         let object = read_optional_object(&self.destination, name.head_key()).await?;
         let content_hash = object.as_ref().map(|object| hash_content(&object.bytes));
         let stored = object.map(|it| StoredHead::decode(name.head_key(), it.bytes, it.etag));

@@ -13,6 +13,7 @@ mod attempt_marker;
 mod copier;
 mod cut;
 mod destination;
+mod last_backup;
 mod repair;
 mod upgrade;
 mod uploader;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::sleep;
 use zograph_commit::format::{Bounds, DatabaseId};
@@ -38,18 +40,19 @@ use zograph_commit::{
     Branch, BranchName, Error, ErrorCode, Job, JobRequest, JobState, MAIN_BRANCH, Node,
     NodeOptions, Result, TOKENS_KEY, generate_write_id, reserve_database_id,
 };
-use zograph_store::{Store, boxed_future, encode_object};
+use zograph_store::{ObjectInfo, Store, boxed_future};
 
-use crate::collection::{Roots, delete_unreachable_objects};
+use crate::collection::{ReachedFiles, Roots, delete_unreachable_objects};
 use attempt_marker::{AttemptMarker, check_published_state, delete_attempt_markers};
 use copier::Copier;
 use cut::Cut;
+use last_backup::{Baseline, LastBackup, ListingDigest};
 
 /// A killed backup defers collections for this long.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Holds the state that a backup has published, once it has also cleaned up. Unless that is the
-/// destination's state, the next backup relies on nothing that earlier ones have copied or deleted.
+/// Holds a [`LastBackup`], once that backup has also cleaned up. Unless it describes the destination,
+/// the next backup relies on nothing that earlier ones have copied or deleted.
 const LAST_BACKUP_KEY: &str = "last-backup";
 
 /// Each attempt keeps what the earlier ones have copied.
@@ -65,7 +68,7 @@ const DESTINATION_CACHE_BYTES: u64 = 32 << 20;
 /// The settings of one backup.
 #[derive(Clone, Copy, Debug)]
 pub struct BackupOptions {
-    /// Also look for the objects of earlier backups, and copy those that are missing or truncated.
+    /// Also replace the lost or damaged heads and state of the destination, and look for every object.
     pub rescan: bool,
     /// The limit on the bytes of the objects in transfer. A larger object is transferred alone.
     pub buffer_bytes: u64,
@@ -111,6 +114,8 @@ struct Published {
     scanned_names: Vec<String>,
     /// The hash of the object [`LAST_BACKUP_KEY`] before this backup.
     last_backup_hash: Option<u128>,
+    /// The files and intents of the destination before the cleanup.
+    objects: ListingDigest,
 }
 
 fn create_refusal(reason: &str) -> Error {
@@ -221,27 +226,29 @@ impl Backup {
         if state.is_some_and(|state| state.phase == Phase::Detached) {
             return Err(create_written_error());
         }
-        let copied_position = self.read_copied_position(state).await?;
         let source_state = self.read_source_backup_state().await?;
+        let comparison = self.source.compare_heads_with_catalog().await?;
+        let baseline = &self.read_baseline(state, comparison.stored_names.clone()).await?;
         // The copy gets the source's catalog, and would hide the names that this one lacks.
-        if self.source.is_catalog_outdated(NameSelection::ChangedAfter(copied_position)).await? {
-            if source_state.is_some() {
+        let selection = NameSelection::ChangedAfter(baseline.copied_position);
+        let is_outdated = self.source.is_catalog_outdated(selection).await?;
+        if let Some(source_state) = source_state {
+            if is_outdated || !comparison.hidden_names.is_empty() {
                 let message = "the head of `main` in the source is older than its other branches";
                 return Err(Error::new(ErrorCode::Damaged, message));
             }
+            return self.copy_from_backup(state, baseline, source_state).await;
+        }
+        if is_outdated {
             self.source.rebuild_catalog().await?;
         }
-        if let Some(source_state) = source_state {
-            return self.copy_from_backup(state, copied_position, source_state).await;
-        }
+        self.source.repair_hidden_names(&comparison).await?;
         let job = self.open_attempt_job().await?;
         let work = async {
-            let mut result = self.read_protected_cut(&job, copied_position).await;
+            let mut result = self.read_protected_cut(&job, baseline).await;
             let mut messages = BTreeSet::new();
             loop {
-                match async { self.copy_cut(state, copied_position, result?, Some(&job)).await }
-                    .await
-                {
+                match async { self.copy_cut(state, baseline, result?, Some(&job)).await }.await {
                     // No later head reaches an object that was collected, so only damage repeats.
                     Err(error)
                         if error.code == ErrorCode::Damaged
@@ -252,7 +259,7 @@ impl Backup {
                 // `job` has told the collectors that it no longer reads heads.
                 let reader = self.open_job(None).await?;
                 result = reader
-                    .run_to_end(self.read_protected_cut(&reader, copied_position), |_| Bytes::new())
+                    .run_to_end(self.read_protected_cut(&reader, baseline), |_| Bytes::new())
                     .await;
             }
         };
@@ -284,9 +291,10 @@ impl Backup {
     }
 
     /// `job` must not have left its first phase.
-    async fn read_protected_cut(&self, job: &Job, copied_position: u64) -> Result<Cut> {
+    async fn read_protected_cut(&self, job: &Job, baseline: &Baseline) -> Result<Cut> {
         job.set_progress("read heads", 0, None);
-        let cut = cut::read_cut(&self.source, copied_position).await?;
+        let cut =
+            cut::read_cut(&self.source, baseline.copied_position, &baseline.missing_names).await?;
         // Otherwise a collector may have released a pin between the reads of two heads.
         match job.branch().get_job(job.id()).await?.state {
             JobState::Failed(cause) => Err(cause),
@@ -307,7 +315,7 @@ impl Backup {
     async fn copy_from_backup(
         &self,
         state: Option<State>,
-        copied_position: u64,
+        baseline: &Baseline,
         source_state: State,
     ) -> Result<Published> {
         let check_source = async || match self.read_source_backup_state().await? {
@@ -316,9 +324,10 @@ impl Backup {
                 Err(Error::new(ErrorCode::Unavailable, "the source has changed during the backup"))
             }
         };
-        let cut = cut::read_cut(&self.source, copied_position).await?;
+        let cut =
+            cut::read_cut(&self.source, baseline.copied_position, &baseline.missing_names).await?;
         check_source().await?;
-        match self.copy_cut(state, copied_position, cut, None).await {
+        match self.copy_cut(state, baseline, cut, None).await {
             Err(error) if error.code == ErrorCode::Damaged => check_source().await.and(Err(error)),
             result => result,
         }
@@ -328,12 +337,12 @@ impl Backup {
     async fn copy_cut(
         &self,
         state: Option<State>,
-        copied_position: u64,
+        baseline: &Baseline,
         cut: Cut,
         job: Option<&Job>,
     ) -> Result<Published> {
         let ((previous, has_retired_names), last_backup, previous_tokens_hash, (tokens, _)) = futures::try_join!(
-            self.read_changed_heads(state.is_some(), copied_position, &cut),
+            self.read_changed_heads(state.is_some(), baseline.copied_position, &cut),
             read_optional_object(&self.destination, LAST_BACKUP_KEY),
             self.read_tokens_hash(),
             self.source.read_tokens_object(),
@@ -350,8 +359,8 @@ impl Backup {
         }
         let mut copied_checkpoints = self.check_continuity(&previous, &cut).await?;
         let last_backup_hash = last_backup.map(|object| hash_content(&object.bytes));
-        let scans_all = self.options.rescan
-            || last_backup_hash != state.map(|state| hash_content(&encode_object(&state)));
+        let scans_all =
+            baseline.copied_position == 0 || last_backup_hash != baseline.last_backup_hash;
         if scans_all {
             copied_checkpoints.clear();
         }
@@ -369,7 +378,9 @@ impl Backup {
         for (name, stored) in &cut {
             let bytes = stored.head.to_copy(self.copy_id).encode();
             let old_hash = previous.get(name).and_then(|previous| previous.content_hash);
-            let is_replaced = self.options.rescan || old_hash != Some(hash_content(&bytes));
+            let is_replaced = self.options.rescan
+                || baseline.missing_names.contains(name)
+                || old_hash != Some(hash_content(&bytes));
             if is_replaced {
                 let key = BranchName::new(name)?.head_key().to_owned();
                 replacements.push(Replacement { key, old_hash, bytes });
@@ -403,9 +414,7 @@ impl Backup {
         if has_retired_names {
             self.copier.copy_retired_names().await?;
         }
-        if tokens_hash.is_some() && (scans_all || tokens_hash != previous_tokens_hash) {
-            self.copier.copy_token_audit_pages().await?;
-        }
+        self.copier.copy_token_records().await?;
         copy_key_counter(self.source.store(), &self.destination).await?;
         let marker = AttemptMarker::put_marker(&self.destination, state).await?;
         first_marker.check_before_publication(&self.destination, state).await?;
@@ -439,7 +448,8 @@ impl Backup {
                  tokens, and is now a database of its own",
             ));
         }
-        Ok(Published { state, cut, scanned_names, last_backup_hash })
+        let objects = baseline.objects + self.copier.uploader.get_digest();
+        Ok(Published { state, cut, scanned_names, last_backup_hash, objects })
     }
 
     async fn read_tokens_hash(&self) -> Result<Option<u128>> {
@@ -455,40 +465,53 @@ impl Backup {
             self.delete_expired_objects(published),
             self.destination_node.compact_witnesses()
         );
-        let object_count = match result {
+        let (object_count, deleted_objects) = match result {
             // A later backup, or a collector of the copy, has deleted what these heads reach.
             Err(error)
                 if error.code == ErrorCode::Damaged
                     && publication::read_state(&self.destination).await?
                         != Some(published.state) =>
             {
-                0
+                Default::default()
             }
             result => result?.0,
         };
-        let (old_hash, bytes) = (published.last_backup_hash, encode_object(&published.state));
+        let last_backup = LastBackup {
+            state: published.state,
+            objects: published.objects - deleted_objects,
+            heads: ListingDigest::list_heads(&self.destination).await?,
+        };
+        let (old_hash, bytes) = (published.last_backup_hash, last_backup.encode());
         Replacement { key: LAST_BACKUP_KEY.to_owned(), old_hash, bytes }
             .apply(&self.destination)
             .await?;
         Ok(object_count)
     }
 
-    /// Sweeps the destination as a collector would sweep the source.
-    async fn delete_expired_objects(&self, published: &Published) -> Result<u64> {
-        let node = &self.destination_node;
+    /// Sweeps the destination as a collector would sweep the source. Returns the number of deleted
+    /// objects, and their digest.
+    async fn delete_expired_objects(&self, published: &Published) -> Result<(u64, ListingDigest)> {
+        let (node, totals) = (&self.destination_node, Mutex::new((0, ListingDigest::default())));
+        let reached_files = &ReachedFiles::new(node.clone());
+        let record_deletions = &|objects: &[ObjectInfo]| {
+            let (count, digest) = &mut *totals.lock();
+            *count += objects.len() as u64;
+            *digest += ListingDigest::hash_objects(objects);
+        };
         let sweep_branch = |name: String| async move {
             let (branch, stored): (Branch, _) = (node.get_branch(&name)?, &published.cut[&name]);
             if stored.head.state.control.bounds == Bounds::default() {
-                return Ok(0);
+                return Ok(());
             }
             // Each deletion then requires a head of this copy that continues the published one.
             let bytes = stored.head.to_copy(self.copy_id).encode();
             branch.observe_published_head(bytes)?;
-            delete_unreachable_objects(&Roots::load(&branch, stored.clone()).await?).await
+            let roots = Roots::load(&branch, stored.clone()).await?;
+            delete_unreachable_objects(&roots, reached_files, record_deletions).await
         };
-        let counts = stream::iter(published.scanned_names.clone()).map(sweep_branch);
-        let counts = counts.buffer_unordered(MAX_CONCURRENT_BRANCHES);
-        counts.try_fold(0, |sum, count| async move { Ok::<_, Error>(sum + count) }).await
+        let sweeps = stream::iter(published.scanned_names.clone()).map(sweep_branch);
+        sweeps.buffer_unordered(MAX_CONCURRENT_BRANCHES).try_collect::<()>().await?;
+        Ok(*totals.lock())
     }
 
     fn create_report(&self, published: &Published) -> BackupReport {

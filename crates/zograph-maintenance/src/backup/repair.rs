@@ -1,5 +1,7 @@
 //! Rewrites the objects that identify a backup, if they are lost or damaged.
 
+use std::collections::BTreeSet;
+
 use zograph_commit::format::DatabaseId;
 use zograph_commit::maintenance::publication::{
     self, Phase, STATE_KEY, State, hash_content, read_optional_object,
@@ -8,6 +10,7 @@ use zograph_commit::maintenance::{decode_head_of_any_format, read_marker};
 use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result, register_branch};
 use zograph_store::{Object, Store, StoreError, boxed_future, decode_object};
 
+use super::last_backup::LastBackup;
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
 
 /// Rewrites the marker of `main`, if its head shows that `destination` is a copy of `source_id`.
@@ -24,7 +27,7 @@ pub(super) async fn repair_marker(destination: &Store, source_id: DatabaseId) ->
 }
 
 fn decode_tokens_hash(last_backup: Option<&Object>) -> Option<u128> {
-    decode_object::<State>(LAST_BACKUP_KEY, &last_backup?.bytes).ok()?.tokens_hash
+    LastBackup::decode_state(&last_backup?.bytes)?.tokens_hash
 }
 
 /// Returns whether tokens with `hash` are missing or were written by a backup. A `state` that is still
@@ -70,7 +73,8 @@ impl Backup {
                  of its own"
             )));
         }
-        self.check_continuity(&previous, &cut::read_cut(&self.source, 0).await?).await?;
+        self.check_continuity(&previous, &cut::read_cut(&self.source, 0, &BTreeSet::new()).await?)
+            .await?;
         let (tokens_hash, last_backup, (source_tokens, _)) = futures::try_join!(
             self.read_tokens_hash(),
             read_optional_object(&self.destination, LAST_BACKUP_KEY),

@@ -51,7 +51,11 @@ impl Collector {
         }
         match name {
             Some(name) => self.node.repair_name_entry(name).await?,
-            None => self.node.complete_catalog().await?,
+            None => {
+                self.node.complete_catalog().await?;
+                let comparison = self.node.compare_heads_with_catalog().await?;
+                self.node.repair_hidden_names(&comparison).await?;
+            }
         }
         self.node.compact_witnesses().await
     }

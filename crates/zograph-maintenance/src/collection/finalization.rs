@@ -131,8 +131,13 @@ impl Collector {
         let listings = finalized.into_iter().map(|roots| {
             store.runtime().spawn(async move { list_garbage(&roots).await.map(|it| (roots, it)) })
         });
-        let (swept, garbage): (Vec<_>, Vec<_>) =
-            join_all(listings).await.into_iter().flatten().unzip();
+        let (mut swept, mut garbage) = (Vec::new(), Vec::new());
+        for (roots, mut objects) in join_all(listings).await.into_iter().flatten() {
+            let file_count = objects[0].len();
+            self.get_reached_files().remove_reached(&mut objects[0]).await?;
+            swept.extend((objects[0].len() == file_count).then_some(roots));
+            garbage.push(objects);
+        }
         store.delete(garbage.iter().flatten().flatten().map(|it| it.key.clone()).collect()).await?;
         for [files, intents, submissions] in &garbage {
             self.count_deleted_objects(files, |report| &mut report.deleted_file_count);

@@ -95,6 +95,8 @@ impl Collector {
         let source = self.node.get_branch(&held.source)?;
         if files.is_empty() {
             self.release_pins(&source, vec![held.pin.clone()]).await?;
+            // The committer refuses the release if another collector has changed the pin.
+            self.state.lock().remove_held_pin(held);
         } else {
             if !self.options.dry_run {
                 source.narrow_pin(&held.pin, files).await?;
@@ -102,7 +104,9 @@ impl Collector {
             let files = files.iter().copied().collect();
             self.state.lock().narrowed_pin_files.insert(held.pin.nonce, files);
         }
-        self.state.lock().changed_holders.insert(held.source.clone());
+        let mut state = self.state.lock();
+        let version = state.changed_holders.entry(held.source.clone()).or_insert(u64::MAX);
+        *version = held.pin.version.min(*version);
         Ok(())
     }
 
@@ -159,10 +163,12 @@ impl Collector {
     /// The decisions and the roots come from one head of the holder. A later state of the holder
     /// takes a file only from one of these roots or under a later pin.
     async fn plan_pin_changes(&self, holder: &Branch, pins: &[HeldPin]) -> Result<Vec<PinChange>> {
-        let roots = match self.read_roots(holder).await {
+        let mut roots = match self.read_roots(holder).await {
             Err(error) if error.code == ErrorCode::NotFound => return Ok(Vec::new()),
             roots => roots?,
         };
+        let lost_version = self.state.lock().examined_changes.get(holder.name().as_str()).copied();
+        let skipped_version = lost_version.map_or(0, |it| remove_pins_before(&mut roots, it));
         let (mut changes, mut committed) = (Vec::new(), Vec::new());
         let snapshot = &roots.snapshot;
         let records = self.map_pins(pins, |held| async move {
@@ -173,7 +179,7 @@ impl Collector {
                 Some(WriteRecord::Fenced) => {
                     changes.push(PinChange { held: held.clone(), files: BTreeSet::new() })
                 }
-                Some(WriteRecord::Committed { version, .. }) => {
+                Some(WriteRecord::Committed { version, .. }) if version > skipped_version => {
                     committed.push((held, version));
                 }
                 _ => {}
@@ -236,6 +242,14 @@ impl Collector {
         let source = self.node.get_branch(&held.source)?;
         retry_while_changing(&source, || list_pinned_files(&source, &held.pin)).await
     }
+}
+
+/// Removes the pins of the versions before `version`, and returns the highest of those versions. They
+/// depend on no later commit, so the other roots alone tell what such a commit needs.
+fn remove_pins_before(roots: &mut Roots, version: u64) -> u64 {
+    let pins = roots.pins.extract_if(.., |pin| pin.version < version);
+    let narrowed_pins = roots.narrowed_pins.extract_if(.., |(pin, _)| pin.version < version);
+    pins.chain(narrowed_pins.map(|(pin, _)| pin)).map(|pin| pin.version).max().unwrap_or(0)
 }
 
 /// Empty if another collector has released or narrowed the pin. A change of `pin` then has no effect.

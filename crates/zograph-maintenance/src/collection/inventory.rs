@@ -10,7 +10,7 @@ use zograph_store::boxed_future;
 use zograph_table::TreeId;
 
 use super::roots::Roots;
-use super::{Collector, MAX_STEP_RETRIES, retry_while_changing};
+use super::{Collector, MAX_STEP_RETRIES, list_names, retry_while_changing};
 
 /// Reasons other than its files for which a branch keeps a pin on its source.
 #[async_trait]
@@ -67,7 +67,7 @@ impl Collector {
     /// times, so the inventory could then have a holder from before its bounds rose, but lack a pin
     /// that another collector has released because they did.
     async fn try_find_unneeded_pins(&self, name: Option<&str>) -> Result<Option<BTreeSet<u64>>> {
-        let (listed_names, pin_names) = (self.list_names().await?, self.list_names_of_pins());
+        let (listed_names, pin_names) = (list_names(&self.node).await?, self.list_names_of_pins());
         let near_names = match name {
             Some(name) => BTreeSet::from([name.to_owned()]),
             None => &listed_names - &self.state.lock().postponed_names,
@@ -93,7 +93,7 @@ impl Collector {
             Ok((name, is_unchanged))
         };
         // A name whose bounds have risen may have been archived too.
-        let names = &self.list_names().await? | &roots.keys().cloned().collect();
+        let names = &list_names(&self.node).await? | &roots.keys().cloned().collect();
         let comparisons = collect_concurrently(names, compare_bounds).await?;
         Ok(comparisons.into_values().all(|is_unchanged| is_unchanged).then_some(nonces))
     }

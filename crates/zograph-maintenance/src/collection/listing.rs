@@ -39,23 +39,35 @@ pub(crate) fn scan_pages<'a>(
         let scan = |shard: u32| {
             let prefix = format!("{prefix}{shard:x}/");
             let start_after = min_name.as_ref().map(|name| format!("{prefix}{name}"));
-            scan_shard(store, prefix, start_after, is_recent)
+            scan_shard(store, prefix, start_after, PAGE_INTERVAL, is_recent)
         };
         Ok(stream::select_all((0..SHARD_COUNT).map(scan)).boxed())
     };
     stream::once(pages).try_flatten().boxed()
 }
 
+/// Streams pages of all objects under `prefix`, which need not have shards.
+pub(crate) fn scan_all_pages(
+    store: &Store,
+    prefix: String,
+) -> BoxStream<'_, Result<Vec<ObjectInfo>>> {
+    match store.scan_unordered(&prefix) {
+        Some(pages) => pages.err_into().boxed(),
+        None => scan_shard(store, prefix, None, Duration::ZERO, |_| false),
+    }
+}
+
 fn scan_shard<'a>(
     store: &'a Store,
     prefix: String,
     start_after: Option<String>,
+    page_interval: Duration,
     is_recent: impl Fn(&[ObjectInfo]) -> bool + Copy + Send + Sync + 'a,
 ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
     let read_page = move |cursor: Option<(String, Option<String>, bool)>| async move {
         let Some((prefix, start_after, is_first_page)) = cursor else { return Ok(None) };
         if !is_first_page {
-            sleep(PAGE_INTERVAL).await;
+            sleep(page_interval).await;
         }
         let page = store.list_page(&prefix, start_after.as_deref(), PAGE_LENGTH).await?;
         let last = page.last().filter(|_| page.len() == PAGE_LENGTH && !is_recent(&page));

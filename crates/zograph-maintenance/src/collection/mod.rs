@@ -4,7 +4,8 @@
 //! 2. `holders` releases or narrows the pins that other branches no longer need, for their
 //!    `foreign_files` or, according to the [`PinPolicy`] and the `inventory` of all branches, for
 //!    their versions.
-//! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head.
+//! 3. `sweep` deletes what is below the bounds and unreachable from the `roots` of one head, unless
+//!    it is among the `reached_files` of other branches.
 //! 4. `archive` removes the deleted names that are finished from the work of later collections.
 //!
 //! For most deleted branches, `finalization` has the effect of all four with one swap.
@@ -22,6 +23,7 @@ mod intent_set;
 mod inventory;
 mod job_statuses;
 mod listing;
+mod reached_files;
 mod roots;
 mod sweep;
 
@@ -36,14 +38,15 @@ use zograph_commit::format::{Bounds, LogState, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
-    Node, Pin, Result,
+    Node, Pin, PinHolder, Result,
 };
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{FileId, OwnerId};
 
 pub(crate) use intent_set::{IntentId, IntentSet, IntentSizes};
 pub use inventory::{Inventory, PinPolicy, ReadableVersions};
-pub(crate) use listing::scan_pages;
+pub(crate) use listing::{scan_all_pages, scan_pages};
+pub(crate) use reached_files::ReachedFiles;
 pub use roots::list_reachable_keys;
 pub(crate) use roots::{RetainedRange, Roots};
 pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
@@ -95,7 +98,8 @@ pub struct Collector {
     policy: Arc<dyn PinPolicy>,
     /// The store's time at the start, never ahead of it. No host's clock takes part.
     now_ms: u64,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
+    reached_files: Mutex<Arc<ReachedFiles>>,
     branch_queue: BranchQueue,
     /// One for each held pin that is being examined or released.
     pin_permits: Semaphore,
@@ -115,8 +119,11 @@ struct State {
     observations: BTreeMap<OwnerId, HeadObservation>,
     /// By the name of the holder.
     held_pins: BTreeMap<String, Vec<HeldPin>>,
-    /// Branches that have lost a root, and so may need fewer pins of their own.
-    changed_holders: BTreeSet<String>,
+    /// Branches that have lost a root, and so may need fewer pins of their own. Each has the lowest
+    /// version of those roots.
+    changed_holders: BTreeMap<String, u64>,
+    /// The entries of `changed_holders` that the present step handles. It examines only some of their pins.
+    examined_changes: BTreeMap<String, u64>,
     /// The pins that the policy does not need.
     unneeded_pin_nonces: BTreeSet<u64>,
     released_pin_nonces: BTreeSet<u64>,
@@ -155,7 +162,10 @@ impl State {
         });
     }
 
-    fn apply_planned_pin_changes(&self, roots: &mut Roots) {
+    fn apply_planned_changes(&self, roots: &mut Roots) {
+        let planned = self.planned_bounds.get(&roots.branch.name().owner()).copied();
+        roots.bounds =
+            roots.snapshot.get_control().compute_raised_bounds(planned.unwrap_or_default());
         let pins = std::mem::take(&mut roots.pins).into_iter().map(|pin| (pin, None));
         let narrowed_pins = std::mem::take(&mut roots.narrowed_pins).into_iter();
         for (pin, files) in pins.chain(narrowed_pins.map(|(pin, files)| (pin, Some(files)))) {
@@ -164,6 +174,21 @@ impl State {
                 Some(files) => roots.narrowed_pins.push((pin.to_narrowed(), files)),
                 None => roots.pins.push(pin),
             }
+        }
+    }
+
+    fn take_changed_holders(&mut self) -> BTreeSet<String> {
+        self.examined_changes = std::mem::take(&mut self.changed_holders);
+        self.examined_changes.keys().cloned().collect()
+    }
+
+    fn remove_held_pin(&mut self, held: &HeldPin) {
+        if let PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } =
+            &held.pin.holder
+            && !self.released_pin_nonces.contains(&held.pin.nonce)
+            && let Some(pins) = self.held_pins.get_mut(name)
+        {
+            pins.retain(|it| it.pin.nonce != held.pin.nonce);
         }
     }
 
@@ -187,6 +212,14 @@ impl State {
 
 pub(crate) fn format_file_prefix(owner: OwnerId) -> String {
     format!("data/{owner}/")
+}
+
+/// The names that the inventory needs besides those of the pins. A deleted branch that retains all
+/// its versions is not among them: it keeps all its pins, and those stand for its ancestors.
+async fn list_names(node: &Node) -> Result<BTreeSet<String>> {
+    let mut entries = node.select_names(NameSelection::Unarchived).await?;
+    entries.retain(|entry| !matches!(entry.state, NameState::Deleted { min_version: 0, .. }));
+    Ok(entries.into_iter().map(|entry| entry.name).collect())
 }
 
 /// Runs `step` again after a missing object, as long as the head has moved since its last start.
@@ -220,7 +253,19 @@ impl Collector {
         let now_ms = node.store().read_clock_ms().await?;
         let (state, branch_queue) = Default::default();
         let pin_permits = Semaphore::new(MAX_CONCURRENT_RELEASES);
-        Ok(Self { node, options, policy, now_ms, state, branch_queue, pin_permits })
+        let reached_files = Mutex::new(Arc::new(ReachedFiles::new(node.clone())));
+        Ok(Self { node, options, policy, now_ms, state, reached_files, branch_queue, pin_permits })
+    }
+
+    /// Makes later sweeps read the reached files again, because branches may have lost roots.
+    fn reset_reached_files(&self) {
+        let planned_state = self.options.dry_run.then(|| self.state.clone());
+        let files = ReachedFiles::new(self.node.clone()).with_planned_state(planned_state);
+        *self.reached_files.lock() = Arc::new(files);
+    }
+
+    fn get_reached_files(&self) -> Arc<ReachedFiles> {
+        self.reached_files.lock().clone()
     }
 
     /// Opens a job on `branch` that can report this collection's progress. `kind` must start with
@@ -253,12 +298,14 @@ impl Collector {
         let [active_names, deleted_names] =
             [active_names, deleted_names].map(|it| &it - &frozen_names);
         self.run_step(Step::Expire, &active_names, job).await;
+        self.reset_reached_files();
         let finished_names =
             Box::pin(self.finalize_names(&deleted_names, &active_names, job)).await?;
         let remaining_names = &deleted_names - &finished_names;
         self.run_step(Step::Expire, &remaining_names, job).await;
         let expiring_names = &active_names | &remaining_names;
         let policy_result = self.release_unneeded_pins(name, job).await;
+        self.reset_reached_files();
         if name.is_none() {
             // Fencing an abandoned fork gives it a head, under which its files can be collected.
             let [active_names, deleted_names] = self.list_due_names().await?;
@@ -305,7 +352,16 @@ impl Collector {
             let change_count = self.state.lock().count_pin_changes();
             while !holders.is_empty() {
                 self.run_step(Step::ReleaseHeldPins, &holders, job).await;
-                holders = std::mem::take(&mut self.state.lock().changed_holders);
+                holders.clear();
+                // A chain of forks loses one pin in each of these steps, so they must be cheap.
+                loop {
+                    let names = self.state.lock().take_changed_holders();
+                    if names.is_empty() {
+                        break;
+                    }
+                    self.run_step(Step::ReleaseHeldPins, &names, job).await;
+                    holders.extend(names);
+                }
             }
             result?;
             if self.state.lock().count_pin_changes() == change_count {
@@ -313,14 +369,6 @@ impl Collector {
             }
         }
         Ok(())
-    }
-
-    /// The names that the inventory needs besides those of the pins. A deleted branch that retains all
-    /// its versions is not among them: it keeps all its pins, and those stand for its ancestors.
-    async fn list_names(&self) -> Result<BTreeSet<String>> {
-        let mut entries = self.node.select_names(NameSelection::Unarchived).await?;
-        entries.retain(|entry| !matches!(entry.state, NameState::Deleted { min_version: 0, .. }));
-        Ok(entries.into_iter().map(|entry| entry.name).collect())
     }
 
     async fn run_step(&self, step: Step, names: &BTreeSet<String>, job: Option<&Job>) {
@@ -399,10 +447,7 @@ impl Collector {
     async fn read_roots(&self, branch: &Branch) -> Result<Roots> {
         let mut roots = Roots::read(branch).await?;
         if self.options.dry_run {
-            self.state.lock().apply_planned_pin_changes(&mut roots);
-            let planned = self.state.lock().planned_bounds.get(&branch.name().owner()).copied();
-            roots.bounds =
-                roots.snapshot.get_control().compute_raised_bounds(planned.unwrap_or_default());
+            self.state.lock().apply_planned_changes(&mut roots);
         }
         Ok(roots)
     }

@@ -11,7 +11,7 @@ use zograph_table::{FileId, KeyRange};
 use super::intent_set::{IntentId, IntentSet};
 use super::listing::scan_pages;
 use super::roots::{Roots, get_base_position, scan_segments, select_segments_after};
-use super::{CollectionReport, Collector, format_file_prefix};
+use super::{CollectionReport, Collector, ReachedFiles, format_file_prefix};
 
 const MAX_SEGMENTS_PER_REQUEST: usize = 1000;
 
@@ -104,19 +104,24 @@ impl Marks {
 }
 
 /// Deletes the files and intents of a copy that no head from that of `roots` on can reach, and
-/// counts them.
-pub(crate) async fn delete_unreachable_objects(roots: &Roots) -> Result<u64> {
-    let (marks, mut object_count) = (Marks::collect(roots).await?, 0);
+/// passes them to `record_deletions`.
+pub(crate) async fn delete_unreachable_objects(
+    roots: &Roots,
+    reached_files: &ReachedFiles,
+    record_deletions: &(dyn Fn(&[ObjectInfo]) + Sync),
+) -> Result<()> {
+    let marks = Marks::collect(roots).await?;
     let mut pages =
         select(marks.scan_unreachable_files(roots), marks.scan_unreachable_intents(roots, true));
-    while let Some(page) = pages.try_next().await? {
-        object_count += page.len() as u64;
+    while let Some(mut page) = pages.try_next().await? {
+        reached_files.remove_reached(&mut page).await?;
         delete_from_same_history(roots, &page).await?;
+        record_deletions(&page);
     }
-    Ok(object_count)
+    Ok(())
 }
 
-/// Returns the files, the intents and the submitted requests that a sweep would delete now.
+/// Returns the files, the intents and the submitted requests that `roots` do not reach.
 #[boxed_future]
 pub(super) async fn list_garbage(roots: &Roots) -> Result<[Vec<ObjectInfo>; 3]> {
     let marks = Marks::collect(roots).await?;
@@ -264,7 +269,8 @@ impl Collector {
         mut pages: Pages<'_>,
         select_counter: fn(&mut CollectionReport) -> &mut u64,
     ) -> Result<()> {
-        while let Some(page) = pages.try_next().await? {
+        while let Some(mut page) = pages.try_next().await? {
+            self.get_reached_files().remove_reached(&mut page).await?;
             self.delete_objects(roots, &page, select_counter).await?;
         }
         Ok(())

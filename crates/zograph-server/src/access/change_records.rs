@@ -3,7 +3,7 @@
 //! They never expire, and are objects of their own because every server reads the list every 2 s.
 
 use serde::Serialize;
-use zograph_commit::{Error, ErrorCode, Result, validate_write_id};
+use zograph_commit::{Error, ErrorCode, Result, TOKEN_WRITE_PREFIX, validate_write_id};
 use zograph_store::{Store, StoreError, encode_object};
 
 use super::stored_object::update_object;
@@ -27,7 +27,7 @@ pub(super) async fn claim_write_id(
 ) -> Result<Subject> {
     let Some(write_id) = write_id else { return Ok(subject) };
     validate_write_id(write_id)?;
-    let key = format!("access/writes/{}", blake3::hash(write_id.as_bytes()));
+    let key = format!("{TOKEN_WRITE_PREFIX}{}", blake3::hash(write_id.as_bytes()));
     let request_digest = blake3::hash(&encode_object(request)).into();
     let own = Claim { request_digest, subject };
     let first =

@@ -158,9 +158,13 @@ impl Database {
             if is_merged(commit, &holders, &own).await? {
                 continue;
             }
-            // An inherited commit is safe while its own branch exists, also if that expires.
+            // An inherited commit is safe while its own branch exists, also if that expires. A later
+            // incarnation of that name is a branch like any other.
             if name != branch {
-                let origin = self.open_merge_target(name, MergeTargets::Existing).await?;
+                let origin = match self.open_merge_target(name, MergeTargets::Existing).await? {
+                    Some(it) if it.to_ancestor().0 == range.incarnation => Some(it),
+                    _ => self.open_merge_target(name, targets).await?,
+                };
                 if is_merged(commit, origin.as_slice(), &own).await? {
                     target_names.insert(name.clone());
                     continue;

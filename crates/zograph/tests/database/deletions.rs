@@ -300,3 +300,20 @@ async fn a_merge_into_an_own_fork_counts() {
     harness.merge("feature", "follow-up", "fail").await.unwrap();
     delete_if_merged(&harness, "feature").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_expiring_branch_of_the_same_name_does_not_count_as_the_origin_of_a_commit() {
+    let harness = Harness::create(1).await;
+    fork_and_commit(&harness, "agent", "main").await;
+    create_expiring(&harness, "review", false).await;
+    harness.merge("agent", "review", "fail").await.unwrap();
+    harness.delete_branch("agent").await;
+    sleep(Duration::from_secs(200)).await;
+    let request = json!({"branch": "agent", "source": "review", "idle_timeout_s": 1000,
+        "discard_unmerged": true});
+    harness.database.create_branch(parse(request)).await.unwrap();
+    assert_eq!(collect_expired(&harness, false).await, json!([[], ["review"]]));
+    harness.delete_branch("agent").await;
+    harness.fork("agent", "review").await;
+    assert_eq!(collect_expired(&harness, false).await, json!([["review"], []]));
+}

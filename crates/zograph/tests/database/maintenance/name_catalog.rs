@@ -9,7 +9,7 @@ use super::backup::{dump_database, merge, run_backup, try_backup};
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;
 
-async fn run_agent(process: &Process, name: &str) {
+pub(super) async fn run_agent(process: &Process, name: &str) {
     process.fork(name, "main").await;
     let commit = json!({"branch": name, "write_id": "work", "mutations": [upsert_file(name, 1)]});
     process.database.commit(parse(commit)).await.unwrap();
@@ -17,7 +17,7 @@ async fn run_agent(process: &Process, name: &str) {
     process.delete_branch(name).await;
 }
 
-async fn list_names(cluster: &Cluster) -> Vec<String> {
+pub(super) async fn list_names(cluster: &Cluster) -> Vec<String> {
     let branches = cluster.start_process().database.node().list_branches(None, 100).await.unwrap();
     branches.into_iter().map(|branch| branch.name).collect()
 }

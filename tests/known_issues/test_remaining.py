@@ -151,7 +151,6 @@ async def test_fork_of_earlier_release_does_not_overwrite_restored_source(cluste
     check_behavior(rows == [["main"]], f"main has {rows} after a merge with {response}")
 
 
-@pytest.mark.known_issue
 async def test_feed_cursor_of_earlier_release_skips_no_commit_after_restore(cluster):
     """The cursor follows a lost commit, whose version number the commit of key 3 reuses."""
     store_directory = copy_fixture(cluster)

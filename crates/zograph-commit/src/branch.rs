@@ -12,8 +12,8 @@ use zograph_table::FileNamer;
 use crate::context::{BranchScope, Context, REQUEST_TIMEOUT};
 use crate::fork_points::ForkPointCache;
 use crate::format::{
-    Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, StoredHead, WRITE_ID_TREE,
-    WriteRecord,
+    Batch, Checkpoint, CheckpointRef, CommitId, IntentIndex, LogEntry, Role, StoredHead,
+    WRITE_ID_TREE, WriteRecord,
 };
 use crate::heads::HeadTracker;
 use crate::identity::publication::Completion;
@@ -335,13 +335,17 @@ impl Branch {
 
     async fn send_request(&self, request: Request) -> Result<Receipt, WriteError> {
         let copy_status = &self.0.scope.context.identity.copy_status;
+        if matches!(request, Request::Status { .. }) && self.0.heads.get_latest().is_none() {
+            // The first head tells whether the database is a backup.
+            self.would_detach_backup().await.map_err(WriteError::Refused)?;
+        }
         if copy_status.get_completion() == Completion::Missing {
             // A rescan may have restored the state of the backup. The router reports a failing store.
             drop(Box::pin(copy_status.confirm_backup(self.store())).await);
         }
         if (request.get_write_id().is_some() || matches!(request, Request::Status { .. }))
-            && self.is_in_backup()
-            && let Some(outcome) = Box::pin(self.replay_in_backup(&request)).await
+            && self.may_be_in_backup()
+            && let Some(outcome) = Box::pin(self.decide_in_backup(&request)).await
         {
             return outcome.map_err(WriteError::Refused);
         }
@@ -354,21 +358,69 @@ impl Branch {
         matches!(self.0.scope.context.identity.copy_status.get_completion(), Completion::Backup(_))
     }
 
-    /// Decides `request` without a committer, unless that would have an effect.
-    async fn replay_in_backup(&self, request: &Request) -> Option<Result<Receipt>> {
-        let replay = |snapshot: Snapshot| async move {
+    /// Like [`is_in_backup`](Self::is_in_backup), but also for a copy that has lost its state and has
+    /// no committer of this branch.
+    fn may_be_in_backup(&self) -> bool {
+        let is_held = |stored: Arc<StoredHead>| matches!(stored.head.role, Role::Held { .. });
+        match self.0.scope.context.identity.copy_status.get_completion() {
+            Completion::Missing => !self.0.heads.get_latest().is_some_and(is_held),
+            completion => matches!(completion, Completion::Backup(_)),
+        }
+    }
+
+    /// Whether a request to the committer may make a backup a database of its own.
+    #[boxed_future]
+    pub async fn would_detach_backup(&self) -> Result<bool> {
+        let identity = &self.0.scope.context.identity;
+        if identity.get_database_id().is_some_and(|id| !id.is_copy()) {
+            return Ok(false);
+        }
+        // This reads the state of a copy too.
+        self.read_head().await?;
+        Ok(self.may_be_in_backup())
+    }
+
+    /// Fails if `operation`, which is no explicit write but needs a committer, would detach a backup.
+    pub async fn refuse_in_backup(&self, operation: &str) -> Result<()> {
+        if !self.would_detach_backup().await? {
+            return Ok(());
+        }
+        let message = format!(
+            "this database is a backup, and {operation} would write to it, which ends its series of \
+             backups; send it to the source, or promote the copy with any commit"
+        );
+        Err(Error::new(ErrorCode::InvalidRequest, message))
+    }
+
+    /// Decides `request` without a committer. Returns `None` if it is an explicit write with an effect.
+    async fn decide_in_backup(&self, request: &Request) -> Option<Result<Receipt>> {
+        use ErrorCode::{Conflict, ConstraintViolation, InvalidRequest, NotFound};
+        let decide = |snapshot: Snapshot| async move {
             let mut transaction = Transaction::new(snapshot);
-            if request.get_write().is_some() {
-                return find_replay(&self.0.scope, request, &transaction).await?.transpose();
+            let result = decide_request(&self.0.scope, request, &mut transaction);
+            if request.get_write().is_none() {
+                let receipt = result.await?;
+                let has_effect =
+                    !transaction.edits.is_empty() || transaction.count_written_bytes() > 0;
+                // The status of a change is `committed` without the fence that a committer adds to it.
+                return Ok((!has_effect || receipt.version > 0).then_some(Ok(receipt)));
             }
-            let receipt = decide_request(&self.0.scope, request, &mut transaction).await?;
-            let has_effect = !transaction.edits.is_empty() || transaction.count_written_bytes() > 0;
-            // The status of a change is `committed` without the fence that a committer adds to it.
-            Ok((!has_effect || receipt.version > 0).then_some(receipt))
+            let refusal = result.await.err().filter(|error| {
+                matches!(error.code, Conflict | ConstraintViolation | InvalidRequest | NotFound)
+                    && !error.needs_new_plan()
+            });
+            Ok(find_replay(&self.0.scope, request, &transaction).await?.or(refusal.map(Err)))
         };
-        match self.read_system_trees(replay).await {
-            Err(error) if error.code == ErrorCode::NotFound => None,
-            outcome => outcome.transpose(),
+        let outcome = match self.read_system_trees(decide).await {
+            Err(error) if error.code == NotFound && !self.has_seen_head() => None,
+            outcome => outcome.unwrap_or_else(|error| Some(Err(error))),
+        };
+        match (outcome, request) {
+            (None, Request::Status { cancel: false, .. }) => {
+                let operation = "the status call of a write ID that it lacks";
+                self.refuse_in_backup(operation).await.err().map(Err)
+            }
+            (outcome, _) => outcome,
         }
     }
 

@@ -187,3 +187,10 @@ impl From<StoreError> for Error {
         Self::new(code, error.to_string())
     }
 }
+
+/// The error of a read whose objects a collector has deleted in every attempt.
+pub fn create_overtaken_read_error() -> Error {
+    let message = "collections kept deleting the objects of versions that expired while they were \
+                   read; try again, or use a longer retention";
+    Error::new(ErrorCode::Unavailable, message)
+}

@@ -76,7 +76,7 @@ mod upgrade;
 
 pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
-pub use error::{Error, ErrorCode, Result, WriteError};
+pub use error::{Error, ErrorCode, Result, WriteError, create_overtaken_read_error};
 pub use evaluator::{Evaluator, PrefetchMode};
 pub use fork_points::{ForkPoint, RunningFork};
 pub use format::{

@@ -59,6 +59,11 @@ impl KeySpace {
         Ok(names)
     }
 
+    /// Lists the names that have an object at the key of formats 1 and 2.
+    pub async fn list_old_names(&self, store: &Store) -> Result<Vec<BranchName>> {
+        list_names(store, self.flat_prefix).await
+    }
+
     /// Returns the key of some name's object, in any format and of any copy.
     pub(crate) async fn find_any_key(&self, store: &Store) -> Result<Option<String>> {
         let list_first = |prefix| store.list_page(prefix, None, 1);
@@ -156,6 +161,11 @@ impl BranchName {
     /// The key of the branch's head.
     pub fn head_key(&self) -> &str {
         &self.head_key
+    }
+
+    /// The key of the branch's head in formats 1 and 2.
+    pub fn format_old_head_key(&self) -> String {
+        Self::format_key(HEADS.flat_prefix, &self.text)
     }
 
     /// The key of the marker, which proves that the name has had a head.

@@ -9,7 +9,6 @@ use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, Tombstone
 
 use crate::format::{
     LOG_TREE, LogEntry, SETTING_TREE, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
-    is_system_tree,
 };
 use crate::operations::{ERASED_POSITION_KEY, MaintenanceOperation, Request};
 use crate::{Branch, Claim, ErrorCode, Job, JobRequest, Result, Rewrite, Snapshot};
@@ -19,15 +18,14 @@ fn scan_run(snapshot: &Snapshot, run: &Run, changed_after: Option<u64>) -> Scann
     snapshot.tables().scan(&[Layer::Run(run.clone())], KeyRange::all(), u64::MAX, options)
 }
 
-/// Rewrites the small runs of the other system trees. A checkpoint packs them into one file with
-/// the results, and that file stays while any run refers to it.
-async fn unpack_system_trees(job: &Job, snapshot: &Snapshot) -> Result<()> {
-    for &tree in snapshot.layout.trees.keys() {
-        if !is_system_tree(tree) || tree == WRITE_ID_TREE {
-            continue;
-        }
+/// Rewrites the small own runs of the other trees. A checkpoint packs them into one file with the
+/// results, and that file stays while any run refers to it.
+async fn unpack_other_trees(job: &Job) -> Result<()> {
+    // The job may have replaced runs since its own snapshot.
+    let (_, snapshot) = &job.branch().read_state().await?;
+    for &tree in snapshot.layout.trees.keys().filter(|&&tree| tree != WRITE_ID_TREE) {
         for run in job.list_claimed_runs(snapshot, tree) {
-            if run.may_be_packed() {
+            if run.may_be_packed() && run.owner() == job.namer().owner {
                 let (inputs, keys) = (vec![run.id()], KeyRange::all());
                 let tables = snapshot.tables();
                 let output =
@@ -60,7 +58,7 @@ impl Branch {
         for run in &runs {
             if self.has_expired_results(snapshot, run, erased_position).await? {
                 if !has_unpacked {
-                    unpack_system_trees(job, snapshot).await?;
+                    unpack_other_trees(job).await?;
                     has_unpacked = true;
                 }
                 self.rewrite_results(job, snapshot, run).await?;

@@ -8,11 +8,11 @@ use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::format::{
     LOG_TREE, LogEntry, LogState, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
 };
-use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot};
+use zograph_commit::{Branch, Error, ErrorCode, Result, Snapshot, create_overtaken_read_error};
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, RunVerifier, ScanOptions};
 
-use crate::collection::{RetainedRange, Roots, retry_while_changing};
+use crate::collection::{MAX_STEP_RETRIES, RetainedRange, Roots, retry_while_changing};
 
 const MAX_CONCURRENT_RANGES: usize = 2;
 const MAX_CONCURRENT_RUNS: usize = 8;
@@ -61,27 +61,32 @@ struct Verifier<'a> {
 /// It writes nothing. With one `runs` for several branches, the files that they share are read once.
 #[boxed_future]
 pub async fn verify_storage(branch: &Branch, runs: &RunVerifier) -> Result<VerificationReport> {
-    let last_pass = &Mutex::new(VerificationReport::default());
-    // An object that is missing is damage only if no collector can have deleted it meanwhile.
-    let result = retry_while_changing(branch, || async move {
-        let roots = Roots::read(branch).await?;
-        let verifier = Verifier { roots, runs, report: Mutex::default() };
+    let mut earlier_problems = BTreeSet::new();
+    for _ in 0..=MAX_STEP_RETRIES {
+        let mut report = VerificationReport::default();
+        let read_roots = || retry_while_changing(branch, || Roots::read(branch));
+        let Some(roots) = report.record_damage(read_roots().await)? else { return Ok(report) };
+        let verifier = Verifier { roots, runs, report: Mutex::new(report) };
         verifier.verify_roots().await?;
         let marker_result = branch.verify_marker(&verifier.roots.stored.head).await;
-        verifier.report.lock().record_damage(marker_result)?;
-        let pass = verifier.report.into_inner();
-        let has_problems = !pass.problems.is_empty();
-        *last_pass.lock() = pass;
-        if has_problems && !verifier.roots.is_retained_by(&Roots::read(branch).await?) {
-            let message = "a collector removed versions while they were verified";
-            return Err(Error::new(ErrorCode::Damaged, message));
+        let mut report = verifier.report.into_inner();
+        report.record_damage(marker_result)?;
+        if report.problems.is_empty() {
+            return Ok(report);
         }
-        Ok(())
-    })
-    .await;
-    let mut report = std::mem::take(&mut *last_pass.lock());
-    report.record_damage(result)?;
-    Ok(report)
+        let later_roots = report.record_damage(read_roots().await)?;
+        if later_roots.is_none_or(|later| verifier.roots.is_retained_by(&later)) {
+            return Ok(report);
+        }
+        // A collector may have deleted those objects, but no later head reaches one that it has.
+        let problems = std::mem::take(&mut report.problems);
+        report.problems = &problems & &earlier_problems;
+        if !report.problems.is_empty() {
+            return Ok(report);
+        }
+        earlier_problems = problems;
+    }
+    Err(create_overtaken_read_error())
 }
 
 impl Verifier<'_> {

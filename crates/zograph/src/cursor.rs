@@ -79,8 +79,17 @@ impl CursorCommits {
 
     /// Fails unless `commits` are those that the cursor was created for.
     pub(crate) async fn check(&self, commits: &[(&Branch, u64)]) -> Result<()> {
-        // A reader of the change feed may have stored a cursor before cursors had these IDs.
-        if self.0.is_empty() || self.0 == Self::read(commits).await?.0 {
+        let is_same = if self.0.is_empty() {
+            // The releases whose cursors had no IDs can have named only commits of their own formats.
+            let checks = commits.iter().map(|(branch, it)| branch.may_have_earlier_format(*it));
+            Box::pin(futures::future::try_join_all(Vec::from_iter(checks)))
+                .await?
+                .into_iter()
+                .all(|it| it)
+        } else {
+            self.0 == Self::read(commits).await?.0
+        };
+        if is_same {
             return Ok(());
         }
         let message = "`cursor` belongs to a history that the database no longer has, because \

@@ -12,7 +12,8 @@ use zograph_store::{StoreError, boxed_future};
 
 use super::cut::Cut;
 use super::{
-    Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_refusal, create_replaced_error,
+    Backup, MAX_CONCURRENT_BRANCHES, MAX_CONCURRENT_HEADS, create_diverged_error, create_refusal,
+    create_replaced_error,
 };
 use crate::collection::Roots;
 
@@ -140,10 +141,7 @@ impl Backup {
         previous: &PreviousHead,
         new: Option<&Arc<StoredHead>>,
     ) -> Result<Option<CheckpointRef>> {
-        let create_error = || {
-            let reason = "that the source does not continue";
-            create_refusal(&format!("has a history of branch {name:?} {reason}"))
-        };
+        let create_error = || create_diverged_error(name);
         let new_stored = new.ok_or_else(create_error)?;
         let Some(old_stored) = &previous.stored else {
             let message = format!(
@@ -185,9 +183,11 @@ impl Backup {
                 (Roots::load(&branch, old.clone()).await?, old.head.state.version);
             // Commit times alone do not differ between two histories whose clock stood still.
             let entry = old_roots.find_log_entry(version).await?;
+            let position = entry.as_ref().map_or(0, |it| it.position);
             Ok::<_, Error>(
                 entry == roots.find_log_entry(version).await?
-                    && roots.has_records_of(&old_roots, entry.map_or(0, |it| it.position)).await?,
+                    && roots.has_records_of(&old_roots, position).await?
+                    && roots.explains_settings_of(&old_roots, position).await?,
             )
         };
         match compare.await {

@@ -127,6 +127,10 @@ fn create_written_error() -> Error {
     create_refusal("has been written to since its last backup, and is now a database of its own")
 }
 
+fn create_diverged_error(name: &str) -> Error {
+    create_refusal(&format!("has a history of branch {name:?} that the source does not continue"))
+}
+
 fn create_replaced_error() -> Error {
     create_refusal(
         "was emptied or replaced during this backup, and may have some of this backup's objects",
@@ -302,13 +306,15 @@ impl Backup {
         }
     }
 
-    /// Returns the state of the source if that is itself a backup that nothing has written to.
-    async fn read_source_backup_state(&self) -> Result<Option<State>> {
-        if !self.source.check_database().await?.is_copy() {
+    /// Returns the state of the source, or `Some(None)` if that is lost, if the source is itself a backup
+    /// that nothing has written to.
+    async fn read_source_backup_state(&self) -> Result<Option<Option<State>>> {
+        self.source.check_database().await?;
+        if !self.source.get_branch(MAIN_BRANCH)?.would_detach_backup().await? {
             return Ok(None);
         }
         let state = publication::read_state(self.source.store()).await?;
-        Ok(state.filter(|state| state.phase != Phase::Detached))
+        Ok(Some(state).filter(|state| state.is_none_or(|it| it.phase != Phase::Detached)))
     }
 
     /// Opens no job, which would be a write. Nothing changes such a source but through its state.
@@ -316,7 +322,7 @@ impl Backup {
         &self,
         state: Option<State>,
         baseline: &Baseline,
-        source_state: State,
+        source_state: Option<State>,
     ) -> Result<Published> {
         let check_source = async || match self.read_source_backup_state().await? {
             Some(latest) if latest == source_state => Ok(()),
@@ -348,14 +354,20 @@ impl Backup {
             self.source.read_tokens_object(),
         )?;
         publication::check_state(&self.destination, state).await?;
-        let is_unchanged = match state {
-            Some(state) => {
-                repair::are_tokens_of_backup(previous_tokens_hash, state, last_backup.as_ref())
+        match state {
+            Some(state)
+                if !repair::are_tokens_of_backup(
+                    previous_tokens_hash,
+                    state,
+                    last_backup.as_ref(),
+                ) =>
+            {
+                self.accept_damaged_tokens().await?;
             }
-            None => previous.is_empty() && previous_tokens_hash.is_none(),
-        };
-        if !is_unchanged {
-            return Err(create_written_error());
+            None if !previous.is_empty() || previous_tokens_hash.is_some() => {
+                return Err(create_written_error());
+            }
+            _ => {}
         }
         let mut copied_checkpoints = self.check_continuity(&previous, &cut).await?;
         let last_backup_hash = last_backup.map(|object| hash_content(&object.bytes));

@@ -7,8 +7,10 @@ use zograph_commit::maintenance::publication::{
     self, Phase, STATE_KEY, State, hash_content, read_optional_object,
 };
 use zograph_commit::maintenance::{decode_head_of_any_format, read_marker};
-use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result, register_branch};
-use zograph_store::{Object, Store, StoreError, boxed_future, decode_object};
+use zograph_commit::{
+    BranchName, Error, ErrorCode, MAIN_BRANCH, Result, TOKENS_KEY, register_branch,
+};
+use zograph_store::{Object, Store, StoreError, boxed_future, decode_object, read_format_version};
 
 use super::last_backup::LastBackup;
 use super::{Backup, LAST_BACKUP_KEY, create_refusal, create_written_error, cut};
@@ -43,6 +45,21 @@ pub(super) fn are_tokens_of_backup(
 }
 
 impl Backup {
+    /// The destination is not what a backup has left. This fails unless the cause is damage to its
+    /// tokens, and this backup is a rescan.
+    pub(super) async fn accept_damaged_tokens(&self) -> Result<()> {
+        let tokens = read_optional_object(&self.destination, TOKENS_KEY).await?;
+        match tokens.map(|object| read_format_version(TOKENS_KEY, &object.bytes)) {
+            Some(Err(StoreError::Damaged { .. })) if self.options.rescan => Ok(()),
+            Some(Err(error @ StoreError::Damaged { .. })) => {
+                let message =
+                    format!("in the destination, {error}; `rescan` (--rescan) replaces it");
+                Err(Error::new(ErrorCode::Damaged, message))
+            }
+            _ => Err(create_written_error()),
+        }
+    }
+
     /// Returns the state that this backup replaces. Only a rescan replaces one that is `Publishing`, if a
     /// part is lost. Until then the copy stays `damaged`, so no reader sees the heads of two backups.
     pub(super) async fn complete_previous_backup(&self) -> Result<Option<State>> {
@@ -83,7 +100,7 @@ impl Backup {
         let last_hash = decode_tokens_hash(last_backup.as_ref());
         let source_hash = source_tokens.map(|object| hash_content(&object.bytes));
         if ![None, last_hash, source_hash].contains(&tokens_hash) {
-            return Err(create_written_error());
+            self.accept_damaged_tokens().await?;
         }
         publication::restore_state(&self.destination, object, tokens_hash.or(last_hash)).await
     }

@@ -1,11 +1,13 @@
 //! Continues a series of backups that an earlier format has begun.
 
-use zograph_commit::maintenance::needs_upgrade;
+use futures::{StreamExt, TryStreamExt, stream};
 use zograph_commit::maintenance::publication::{Phase, complete_publication, read_optional_object};
+use zograph_commit::maintenance::{HEADS, decode_head_of_any_format, needs_upgrade};
 use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result};
 use zograph_store::boxed_future;
 
-use super::{Backup, create_written_error};
+use super::{Backup, MAX_CONCURRENT_BRANCHES, create_diverged_error, create_written_error};
+use crate::collection::Roots;
 
 impl Backup {
     /// Upgrades the destination if it needs that, unless it has become a database of its own.
@@ -28,6 +30,31 @@ impl Backup {
         if !is_backup {
             return Err(create_written_error());
         }
+        let checks = stream::iter(HEADS.list_old_names(&self.destination).await?)
+            .map(|name| self.check_old_head(name));
+        checks.buffer_unordered(MAX_CONCURRENT_BRANCHES).try_collect::<()>().await?;
         self.destination_node.upgrade_database().await.map(drop)
+    }
+
+    /// Fails unless the source continues the destination's head of `name`, so that a destination which
+    /// is refused stays readable by the release that wrote it.
+    async fn check_old_head(&self, name: BranchName) -> Result<()> {
+        let key = name.format_old_head_key();
+        let object = read_optional_object(&self.destination, &key).await?;
+        // The comparison after the upgrade covers a head that is damaged, or has been moved.
+        let Some(Ok(old)) = object.map(|it| decode_head_of_any_format(&key, &it.bytes)) else {
+            return Ok(());
+        };
+        let branch = self.source.get_branch(name.as_str())?;
+        let is_continued = match branch.read_head().await? {
+            Some(new) if new.head.state.position >= old.state.position => {
+                match new.head.descends_from(old.sequence, old.epoch) {
+                    Some(is_descendant) => is_descendant,
+                    None => Roots::load(&branch, new).await?.continues_head(&old).await?,
+                }
+            }
+            _ => false,
+        };
+        if is_continued { Ok(()) } else { Err(create_diverged_error(name.as_str())) }
     }
 }

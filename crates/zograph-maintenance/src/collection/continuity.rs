@@ -1,10 +1,12 @@
 //! Tells whether a branch continues an earlier head after more epochs than a head names.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use zograph_commit::Result;
 use zograph_commit::format::{
-    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
-    decode_row, encode_row,
+    ChangeRecord, Head, LOG_TREE, LogEntry, LogState, Pin, PinHolder, SETTING_TREE, WRITE_ID_TREE,
+    WriteRecord, decode_row, encode_row,
 };
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
@@ -56,6 +58,38 @@ impl Roots {
             }
         }
         Ok(true)
+    }
+
+    /// Whether this history has the tags, unexpired pins and retention that `old` has from after
+    /// `position`, or the record of a later change of each. The earliest releases recorded no change,
+    /// so [`has_records_of`](Self::has_records_of) misses theirs once the log has expired.
+    #[boxed_future]
+    pub(crate) async fn explains_settings_of(&self, old: &Self, position: u64) -> Result<bool> {
+        let old_position = old.snapshot.position();
+        if old_position > self.bounds.min_position || old_position == position {
+            return Ok(true);
+        }
+        let (mut known_nonces, mut has_retention_change) = (BTreeSet::new(), false);
+        known_nonces.extend(self.pins.iter().map(|pin| pin.nonce));
+        let changes = KeyRange::with_prefix(&ChangeRecord::encode_key(""));
+        let options = ScanOptions { changed_after: Some(old_position), ..ScanOptions::default() };
+        let mut scanner = self.snapshot.scan(SETTING_TREE, changes, options);
+        while let Some(entry) = scanner.next().await? {
+            let record: ChangeRecord = decode_row("change", &entry.value.unwrap_or_default())?;
+            match decode_row::<Pin>("change", &record.result) {
+                Ok(pin) => drop(known_nonces.insert(pin.nonce)),
+                Err(_) => has_retention_change = true,
+            }
+        }
+        let now_ms = self.branch.store().estimate_max_clock_ms();
+        let is_lost = |pin: &Pin| {
+            matches!(pin.holder, PinHolder::User | PinHolder::Tag { .. })
+                && pin.expires_at_ms.is_none_or(|time_ms| time_ms > now_ms)
+                && !known_nonces.contains(&pin.nonce)
+        };
+        let (old_retention, retention) =
+            futures::try_join!(old.snapshot.read_retention(), self.snapshot.read_retention())?;
+        Ok(!old.pins.iter().any(is_lost) && (has_retention_change || old_retention == retention))
     }
 
     pub(crate) async fn find_log_entry(&self, version: u64) -> Result<Option<LogEntry>> {

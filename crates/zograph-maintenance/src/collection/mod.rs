@@ -38,7 +38,7 @@ use zograph_commit::format::{Bounds, LogState, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
-    Node, Pin, PinHolder, Result,
+    Node, Pin, PinHolder, Result, create_overtaken_read_error,
 };
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{FileId, OwnerId};
@@ -58,7 +58,7 @@ use holders::HeldPin;
 const MAX_CONCURRENT_RELEASES: usize = 256;
 
 /// How often a step starts again because another collector has deleted an object that it read.
-const MAX_STEP_RETRIES: usize = 8;
+pub(crate) const MAX_STEP_RETRIES: usize = 8;
 
 /// A pin can be needed only because of another, so the policy is asked again after a release.
 /// Pins that are still left after this many rounds wait for the next collection.
@@ -227,19 +227,28 @@ pub(crate) async fn retry_while_changing<T, F>(branch: &Branch, step: impl Fn() 
 where
     F: Future<Output = Result<T>>,
 {
-    let mut failed_sequence = None;
-    for _ in 0..MAX_STEP_RETRIES {
-        match step().await {
-            Err(error) if error.code == ErrorCode::Damaged => {
-                let sequence = branch.read_head().await?.map(|stored| stored.head.sequence);
-                if failed_sequence.replace(sequence) == Some(sequence) {
-                    return Err(error);
-                }
-            }
+    let (mut previous_head, mut messages) = (None::<Arc<StoredHead>>, Vec::new());
+    loop {
+        let error = match step().await {
+            Err(error) if error.code == ErrorCode::Damaged => error,
             result => return result,
+        };
+        let Some(stored) = branch.read_head().await? else { return Err(error) };
+        if let Some(previous) = previous_head.replace(stored.clone()) {
+            let (old, new) = (&previous.head, &stored.head);
+            let is_last_attempt = messages.len() == MAX_STEP_RETRIES;
+            if is_last_attempt
+                && old.state.control.bounds != new.state.control.bounds
+                && !messages.contains(&error.message)
+            {
+                return Err(create_overtaken_read_error());
+            }
+            if is_last_attempt || old.sequence == new.sequence {
+                return Err(error);
+            }
         }
+        messages.push(error.message);
     }
-    step().await
 }
 
 impl Collector {

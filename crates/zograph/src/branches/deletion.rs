@@ -189,7 +189,15 @@ impl Database {
     ) -> Result<Option<State>> {
         let mut visited_names = BTreeSet::from([MAIN_BRANCH.to_owned()]);
         let mut candidates = self.list_pin_holders(&incarnation.branch, version).await?;
-        while !candidates.is_empty() {
+        // A collector may have released the pins of an expired version, so they lead to only some branches.
+        let stored = self.get_branch(&incarnation.branch)?.read_head().await?;
+        let mut may_lack_pins =
+            stored.is_some_and(|it| version < it.head.state.control.bounds.min_version);
+        while !candidates.is_empty() || may_lack_pins {
+            if candidates.is_empty() && std::mem::take(&mut may_lack_pins) {
+                let branches = self.node().list_branches(None, usize::MAX).await?;
+                candidates.extend(branches.into_iter().map(|branch| branch.name));
+            }
             candidates.retain(|name| visited_names.insert(name.clone()));
             let examine_branch = |name: String| async move {
                 if name != deleted.branch

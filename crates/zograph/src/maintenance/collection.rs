@@ -31,6 +31,9 @@ impl Database {
         if let Some(table) = table {
             self.read_schema(&name, None).await?.get_table(&table)?;
         }
+        if dry_run {
+            branch.refuse_in_backup("the job of a dry run").await?;
+        }
         // Both fail if a head is lost. What such a branch needs of the others is unknown.
         match all_branches {
             true => drop(self.node().list_branches(None, usize::MAX).await?),

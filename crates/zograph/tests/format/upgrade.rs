@@ -228,6 +228,37 @@ async fn a_backup_does_not_upgrade_a_destination_that_has_been_written_to() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_does_not_upgrade_a_destination_whose_history_the_source_lacks() {
+    let objects = read_directory("format-2-branches/backup");
+    let mut source_objects = read_directory("format-2-branches/store");
+    source_objects.retain(|key, _| !key.ends_with("/merged"));
+    let source = SharedStore::create(1, &source_objects).await;
+    Database::upgrade_store(source.connect()).await.unwrap();
+    let copy = SharedStore::create(2, &objects).await;
+    let outcome = source.start_process().back_up(copy.connect(), Default::default()).await;
+    assert!(outcome.unwrap_err().message.contains("does not continue"));
+    assert!(copy.copy_objects() == objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_head_that_is_put_back_after_the_catalog_was_filled_is_listed() {
+    let mut objects = read_directory("format-2-branches/store");
+    let whole = SharedStore::create(1, &objects).await;
+    Database::upgrade_store(whole.connect()).await.unwrap();
+    let expected_branches = whole.start_process().node().list_branches(None, 10).await.unwrap();
+    let name = &expected_branches.iter().find(|it| it.name != "main").unwrap().name;
+    let name = zograph_commit::BranchName::new(name).unwrap();
+    let head = objects.remove(&name.format_old_head_key()).unwrap();
+    let store = SharedStore::create(2, &objects).await;
+    Database::upgrade_store(store.connect()).await.unwrap();
+    store.connect().delete(vec![name.format_marker_key()]).await.unwrap();
+    store.start_process().node().complete_catalog().await.unwrap();
+    store.connect().put_once(&name.format_old_head_key(), head).await.unwrap();
+    Database::upgrade_store(store.connect()).await.unwrap();
+    assert_eq!(store.start_process().node().list_branches(None, 10).await, Ok(expected_branches));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_head_of_format_1_stops_a_running_process() {
     let (objects, _) = read_fixture(1);
     let mut store = SharedStore::create(1, &objects).await;

@@ -34,8 +34,13 @@ async fn status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup() {
     assert!(copy.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty());
     try_backup(&source, &destination).await.unwrap();
 
-    // This answer is a fence, which only the copy has.
-    assert_eq!(copy.get_branch("main").resolve_write("unused", false).await.unwrap(), None);
+    // The answer would be a fence, which only the copy has.
+    for branch in ["main", "unused"] {
+        let status = destination.start_process().get_branch(branch).resolve_write("x", false).await;
+        assert_error(status, ErrorCode::InvalidRequest, "is a backup");
+    }
+    try_backup(&source, &destination).await.unwrap();
+    assert_eq!(copy.get_branch("main").resolve_write("unused", true).await.unwrap(), None);
     assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
 }
 
@@ -91,4 +96,34 @@ async fn paused_backup_of_a_backup_deletes_nothing_of_a_later_one() {
         timeout(Duration::from_secs(600), backup).await.unwrap().unwrap();
         offsite.assert_undamaged().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_writes_and_dry_runs_of_collections_do_not_write_to_a_backup() {
+    let (source, _writer) = Cluster::create(1).await;
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    let copy = destination.start_process();
+    assert!(copy.database.has_main().await.unwrap());
+    let request = json!({"expected_version": 1, "mutations": [upsert_file("a", 1)]});
+    assert_error(copy.database.commit(parse(request)).await, ErrorCode::Conflict, "version");
+    assert!(copy.try_commit("main", json!([upsert("Missing", json!({"id": 1}))])).await.is_err());
+    let dry_run = copy.database.collect_garbage(parse(json!({"dry_run": true}))).await;
+    assert_error(dry_run, ErrorCode::InvalidRequest, "is a backup");
+    try_backup(&source, &destination).await.unwrap();
+
+    copy.commit("main", json!([upsert_file("a", 1)])).await;
+    assert_eq!(copy.get_branch("main").resolve_write("unused", false).await, Ok(None));
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it() {
+    let (source, _writer) = create_source(1).await;
+    let [copy, restored] = [(); 2].map(|()| source.create_empty_store());
+    try_backup(&source, &copy).await.unwrap();
+    copy.objects.delete(&["backup/state".to_owned()]).await.unwrap();
+    try_backup(&copy, &restored).await.unwrap();
+    assert_eq!(dump_database(&restored).await, dump_database(&source).await);
+    run_backup(&source.start_process(), &copy.start_process(), RESCAN).await.unwrap();
 }

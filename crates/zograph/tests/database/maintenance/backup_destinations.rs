@@ -81,3 +81,15 @@ async fn a_backup_chooses_its_heads_beside_short_lived_branches() {
     }
     copy.assert_undamaged().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn truncated_tokens_of_a_copy_are_damage_that_a_rescan_repairs() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (tokens, copy) = (encode_object(&1), source.create_empty_store());
+    source.objects.put(TOKENS_KEY, tokens.clone()).await.unwrap();
+    try_backup(&source, &copy).await.unwrap();
+    copy.objects.put(TOKENS_KEY, tokens.slice(..8)).await.unwrap();
+    assert_error(try_backup(&source, &copy).await, zograph::ErrorCode::Damaged, TOKENS_KEY);
+    run_backup(&source.start_process(), &copy.start_process(), RESCAN).await.unwrap();
+    assert_eq!(copy.objects.get(TOKENS_KEY).await.unwrap().bytes, tokens);
+}

@@ -1,4 +1,4 @@
-//! Every collection ends, in a time that follows its work.
+//! Every collection ends in a time that follows its work, and changes no answer of other operations.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,12 +8,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use serde_json::json;
 use tokio::time::timeout;
-use zograph::{Database, Result};
+use zograph::{Database, ErrorCode, Result};
 use zograph_commit::LogEntry;
 use zograph_maintenance::{CollectionOptions, Collector, Inventory, PinPolicy};
 use zograph_table::TreeId;
 
-use super::fixture::{Cluster, EIGHT_DAYS};
+use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;
 
 /// Counts how often a collection examines the commit of a pin.
@@ -95,4 +95,65 @@ async fn the_work_of_a_collection_is_linear_in_the_forks_between_two_names() {
     };
     let (few, many) = (count_examinations(20).await, count_examinations(80).await);
     assert!(many < 5 * few, "{few} examinations for 20 forks, and {many} for 80");
+}
+
+/// Runs `read` in a process with a slow link, beside commits and collections without retention.
+async fn read_beside_collections<T>(cluster: &Cluster, read: impl AsyncFn(&Process) -> T) -> T {
+    let (writer, reader) = (cluster.start_process(), cluster.start_process());
+    reader.limit_transfer_rate(200.0);
+    let collect = async {
+        for size in 0.. {
+            writer.commit("main", json!([upsert_file("a", size)])).await;
+            writer.collect_all().await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = read(&reader) => result,
+        () = collect => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_verification_that_collections_overtake_reports_no_damage() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.set_retention("main", 0).await;
+    let verify = async |reader: &Process| reader.database.verify(parse(json!({}))).await;
+    match read_beside_collections(&cluster, verify).await {
+        Ok(report) => assert_eq!(report.problems, [""; 0]),
+        Err(error) => assert_eq!(error.code, ErrorCode::Unavailable, "{error}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_collections_overtake_reports_no_damage() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.set_retention("main", 0).await;
+    let scan = json!({"requests": [{"op": "scan", "table": "File"}]});
+    let read = async |reader: &Process| reader.database.read(parse(scan.clone())).await.map(drop);
+    if let Err(error) = read_beside_collections(&cluster, read).await {
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_direct_merge_counts_after_a_collection_has_released_its_pin() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("staging", "main").await;
+    writer.fork("feature", "main").await;
+    writer.commit("feature", json!([upsert_file("a", 1)])).await;
+    writer.merge("feature", "staging", "fail").await.unwrap();
+    writer.commit("main", json!([upsert_file("b", 1)])).await;
+    writer.merge("main", "feature", "fail").await.unwrap();
+    writer.fork("child", "feature").await;
+    writer.commit("child", json!([upsert_file("c", 1)])).await;
+    writer.merge("child", "staging", "fail").await.unwrap();
+    writer.delete_branch("child").await;
+    for _ in 0..3 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        writer.commit("staging", json!([])).await;
+        writer.collect_all().await;
+    }
+    let request = parse(json!({"branch": "feature", "force": false}));
+    writer.database.delete_branch(request).await.unwrap();
 }

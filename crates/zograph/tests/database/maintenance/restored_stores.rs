@@ -126,9 +126,7 @@ async fn branch_with_a_bound_above_its_head_publishes_and_collects_files() {
     cluster.assert_undamaged().await;
 }
 
-/// A known issue: without a record of the change, its loss looks like a later deletion.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "replaced the only copy of the tag")]
 async fn backup_refuses_a_source_that_has_lost_a_tag_of_an_earlier_release() {
     let source = create_idle_database(1).await;
     let (restored, destination) = (source.clone_store().await, source.create_empty_store());
@@ -162,4 +160,15 @@ async fn commit_after_one_that_is_dated_in_the_future_has_the_time_of_the_store(
     let time_ms = process.get_branch("main").read_log_entry(version).await.unwrap().time_ms;
     let clock_ms = process.database.store().read_clock_ms().await.unwrap();
     assert!(time_ms <= clock_ms + 60_000, "{time_ms} is ahead of the store's clock, {clock_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn backup_follows_a_source_that_has_deleted_a_tag_and_expired_that_history() {
+    let source = create_idle_database(1).await;
+    let (process, destination) = (source.start_process(), source.create_empty_store());
+    process.database.create_tag(parse(json!({"tag": "release"}))).await.unwrap();
+    try_backup(&source, &destination).await.unwrap();
+    process.database.delete_tag(parse(json!({"tag": "release"}))).await.unwrap();
+    commit_in_many_epochs(&source, true).await;
+    try_backup(&source, &destination).await.unwrap();
 }

@@ -95,3 +95,22 @@ async fn replay_of_an_expired_transaction_has_the_columns_of_each_statement() {
     expected["replayed"] = json!(true);
     assert_eq!(send_request().await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn compaction_of_a_fork_frees_the_file_that_a_result_shares_with_a_table() {
+    let (cluster, _) = Cluster::create(1).await;
+    let writer = cluster.start_process();
+    writer.fork("task", "main").await;
+    send_statement(&writer, "task", "old").await;
+    let earlier_files = cluster.list_keys(".parquet");
+    writer.get_branch("task").checkpoint().await.unwrap();
+    let result_files = &cluster.list_keys(".parquet") - &earlier_files;
+    assert_eq!(result_files.len(), 1);
+    for _ in 0..3 {
+        writer.commit("task", json!([])).await;
+        expire_history(&cluster).await;
+        writer.compact(json!({"branch": "task"})).await;
+    }
+    assert!(result_files.is_disjoint(&cluster.list_keys("")));
+    cluster.assert_undamaged().await;
+}

@@ -10,8 +10,9 @@
   fails the backup unless `--rescan` is given. The collector makes the same comparison before it deletes.
 - **Second find:** A source that had also expired that history passed, although it had lost a tag. The records of tag,
   pin and retention changes and of fenced write IDs never expire, so the source must have those that follow the copy's last commit.
-- **Cost:** Two loads of such a branch. A change by `88436a9` has no record, so once its history has expired, its loss
-  leaves the same state as a later change that undid it. `backup_refuses_a_source_that_has_lost_a_tag_of_an_earlier_release` is expected to fail.
+- **Third find:** A change by `88436a9` has no record. So once that history has expired, each tag, unexpired pin and retention of the copy must
+  be in the source too, unless the source has the record of a later change of it.
+- **Cost:** Two loads of such a branch. If `88436a9` itself has undone the setting since the last backup, the backup is refused, and needs a new destination.
 - **Test:** `backup_follows_its_source_through_many_epochs_but_not_through_a_restore`,
-  `backup_refuses_a_source_that_has_lost_only_a_tag`, `damaged_or_lost_head_of_the_copy_is_replaced_only_by_a_rescan`,
+  `backup_refuses_a_source_that_has_lost_only_a_tag`, `backup_refuses_a_source_that_has_lost_a_tag_of_an_earlier_release`, `damaged_or_lost_head_of_the_copy_is_replaced_only_by_a_rescan`,
   `test_backup_refuses_restored_source_that_lost_tag`.

@@ -11,7 +11,7 @@ later creation stores nothing and answers `write_id_reused`, since the secret is
 **Rejected.** Keeping the IDs in `access/tokens`: they never expire, and every server reads that object every 2 s.
 
 **Limits.** A request without a `write_id`, as earlier clients send, has the same bytes as a new request, and refusing it would break those clients
-(expected failure: `late_copy_of_a_creation_without_write_id_stores_no_token`). A backup does not have the records.
+(expected failure: `late_copy_of_a_creation_without_write_id_stores_no_token`).
 
 **Cost.** A get, a put and one small object for each change. A server of `88436a9` refuses the new field.
 

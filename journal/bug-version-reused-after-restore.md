@@ -20,12 +20,14 @@ the fork had expired mixed two histories, as a model tester found, so the latest
 counts as lost if that version is missing, or if it is over 10 s later than the fork and lacks the fork's pin. Neither sign suffices alone:
 times can be out of order, and a collector releases pins.
 
-**What remains.** Such a fork, if the restore and the replacing commit followed it within 10 s. And a cursor of `88436a9`, which holds only a
-version and the database's ID: it has the same bytes whichever commit had that version, so accepting the right one means accepting the other.
+A cursor of `88436a9` holds only a version and the database's ID. It can have named only a commit of format 1 or 2, so it is refused if the intent
+of that version has format 3.
+
+**What remains.** Such a fork, if the restore and the replacing commit followed it within 10 s. And such a cursor, if the replacing commit has an earlier
+format too: it has the same bytes for both commits, so accepting the right one means accepting the other.
 
 **Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.
 
 **Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`,
-`a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`.
-
-**Expected to fail.** `test_feed_cursor_of_earlier_release_skips_no_commit_after_restore` shows what remains.
+`a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`,
+`test_feed_cursor_of_earlier_release_skips_no_commit_after_restore`.

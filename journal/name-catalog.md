@@ -80,8 +80,7 @@ The fourth row also has the concurrent release of pins. What still differs from 
 
 An operator can undelete a branch by restoring an earlier version of its head. Its entry then has a higher sequence than the head, so no activation won, and
 listings and backups omitted the branch's new commits. Asking `main` at the start of every epoch would make each commit on a fork depend on it. Instead, a new
-epoch lists the first intents of later epochs once, in the background. One that the head does not continue proves the restore, and the name becomes active for good.
-`verify` reports such an entry, and `gc --branch` repairs it. Until the first of these, or of a write, the restored branch is readable but not listed.
+epoch looks for the name's witness; see [bug-names-hidden-by-catalog.md](bug-names-hidden-by-catalog.md).
 
 ## A witness that a later entry satisfied
 

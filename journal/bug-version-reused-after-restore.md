@@ -24,7 +24,8 @@ A cursor of `88436a9` holds only a version and the database's ID. It can have na
 of that version has format 3.
 
 **What remains.** Such a fork, if the restore and the replacing commit followed it within 10 s. And such a cursor, if the replacing commit has an earlier
-format too: it has the same bytes for both commits, so accepting the right one means accepting the other.
+format too: it has the same bytes for both commits, so accepting the right one means accepting the other. For a cursor of 0.1.0 inside a commit, only the
+commit before is checked.
 
 **Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.
 

@@ -24,6 +24,7 @@ use crate::operations::{
 use crate::peer::PeerClient;
 use crate::read_routing::{BranchRoles, ReadRoute, ReadRouter};
 use crate::reader::Reader;
+use crate::retired_names::{NameUse, create_retired_name_error, find_name_use};
 use crate::routing::Router;
 use crate::{
     BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write, WriteError,
@@ -392,6 +393,16 @@ impl Branch {
         Err(Error::new(ErrorCode::InvalidRequest, message))
     }
 
+    async fn refuse_fence_in_backup(&self) -> Result<()> {
+        if !self.has_seen_head()
+            && let NameUse::Used = find_name_use(self.store(), self.name()).await?
+            && self.read_head().await?.is_none()
+        {
+            return Err(create_retired_name_error(self.name()));
+        }
+        self.refuse_in_backup("the status call of a write ID that it lacks").await
+    }
+
     /// Decides `request` without a committer. Returns `None` if it is an explicit write with an effect.
     async fn decide_in_backup(&self, request: &Request) -> Option<Result<Receipt>> {
         use ErrorCode::{Conflict, ConstraintViolation, InvalidRequest, NotFound};
@@ -417,8 +428,7 @@ impl Branch {
         };
         match (outcome, request) {
             (None, Request::Status { cancel: false, .. }) => {
-                let operation = "the status call of a write ID that it lacks";
-                self.refuse_in_backup(operation).await.err().map(Err)
+                self.refuse_fence_in_backup().await.err().map(Err)
             }
             (outcome, _) => outcome,
         }

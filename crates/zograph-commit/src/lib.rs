@@ -25,7 +25,7 @@
 //! | `routing` | The router: delivers a request to the committer, and takes over from a failed one |
 //! | `read_routing` | Sends reads to replicas, and answers them as one |
 //! | `reader` | Resolves versions |
-//! | `branch`, `peer_handler`, `node`, `read_services`, `members`, `name_catalog`, `listing` | The public handles |
+//! | `branch`, `peer_handler`, `node`, `read_services`, `members`, `name_catalog`, `listing`, `upgrade_boundary` | The public handles |
 //! | `jobs`, `pins`, `forks`, `retention`, `deletion_fence`, `compaction`, `result_expiry`, `finalization`, `tokens` | Long operations, and what must stay readable |
 //! | `maintenance` | What the crate `zograph-maintenance` needs besides the public handles |
 //!
@@ -73,6 +73,7 @@ mod state;
 mod statistics;
 mod tokens;
 mod upgrade;
+mod upgrade_boundary;
 
 pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};

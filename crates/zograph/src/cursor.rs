@@ -77,15 +77,17 @@ impl CursorCommits {
         Ok(Self(Box::pin(futures::future::try_join_all(Vec::from_iter(reads))).await?))
     }
 
+    /// Whether the cursor is of a release that stored no IDs.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Fails unless `commits` are those that the cursor was created for.
     pub(crate) async fn check(&self, commits: &[(&Branch, u64)]) -> Result<()> {
-        let is_same = if self.0.is_empty() {
+        let is_same = if self.is_empty() {
             // The releases whose cursors had no IDs can have named only commits of their own formats.
-            let checks = commits.iter().map(|(branch, it)| branch.may_have_earlier_format(*it));
-            Box::pin(futures::future::try_join_all(Vec::from_iter(checks)))
-                .await?
-                .into_iter()
-                .all(|it| it)
+            let checks = commits.iter().map(|(branch, it)| branch.is_commit_after_upgrade(*it));
+            !Box::pin(futures::future::try_join_all(Vec::from_iter(checks))).await?.contains(&true)
         } else {
             self.0 == Self::read(commits).await?.0
         };

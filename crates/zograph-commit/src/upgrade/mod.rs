@@ -9,7 +9,6 @@
 //!
 //! Every step may be repeated, so an upgrade may be killed or run twice at once. See `journal/format-3.md`.
 
-mod commits;
 mod migration;
 mod staged;
 

@@ -40,11 +40,13 @@ impl Collector {
         Ok([active_names, deleted_names])
     }
 
-    /// Brings the entry of `name`, or the whole catalog and its witnesses, up to date.
+    /// Brings the entry of `name`, or the whole catalog and its witnesses, up to date. In the latter
+    /// case it returns the names that have a head.
     #[boxed_future]
-    pub(super) async fn repair_catalog(&self, name: Option<&str>) -> Result<()> {
+    pub(super) async fn repair_catalog(&self, name: Option<&str>) -> Result<BTreeSet<String>> {
+        let mut stored_names = BTreeSet::new();
         if self.options.dry_run {
-            return Ok(());
+            return Ok(stored_names);
         }
         if self.node.is_catalog_outdated(NameSelection::Unarchived).await? {
             self.node.rebuild_catalog().await?;
@@ -55,9 +57,10 @@ impl Collector {
                 self.node.complete_catalog().await?;
                 let comparison = self.node.compare_heads_with_catalog().await?;
                 self.node.repair_hidden_names(&comparison).await?;
+                stored_names = comparison.stored_names;
             }
         }
-        self.node.compact_witnesses().await
+        self.node.compact_witnesses().await.map(|()| stored_names)
     }
 
     /// Updates the entry of `branch` if that is deleted.

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use zograph_commit::{Error, Result};
 use zograph_store::{ObjectInfo, Store};
 
-const PAGE_LENGTH: usize = 1000;
+pub(super) const PAGE_LENGTH: usize = 1000;
 
 /// File and intent keys continue with one hexadecimal digit and a slash.
 const SHARD_COUNT: u32 = 16;

@@ -22,6 +22,7 @@ mod holders;
 mod intent_set;
 mod inventory;
 mod job_statuses;
+mod late_objects;
 mod listing;
 mod reached_files;
 mod roots;
@@ -54,6 +55,7 @@ pub(crate) use sweep::{delete_unreachable_objects, parse_intent_key};
 use deferral::Deferrals;
 use finalization::FinalizedName;
 use holders::HeldPin;
+use late_objects::list_names_with_late_objects;
 
 const MAX_CONCURRENT_RELEASES: usize = 256;
 
@@ -295,10 +297,15 @@ impl Collector {
         name: Option<&str>,
         job: Option<&Job>,
     ) -> Result<CollectionReport> {
-        self.repair_catalog(name).await?;
+        let stored_names = self.repair_catalog(name).await?;
         let [active_names, deleted_names] = match name {
             Some(name) => [[name.to_owned()].into(), BTreeSet::new()],
-            None => self.list_due_names().await?,
+            None => {
+                let late_names = list_names_with_late_objects(&self.node, stored_names).await?;
+                let [active_names, deleted_names] = self.list_due_names().await?;
+                let deleted_names = &deleted_names | &(&late_names - &active_names);
+                [active_names, deleted_names]
+            }
         };
         let names = &active_names | &deleted_names;
         let [deferred_names, frozen_names] = self.read_deferrals(&names).await?;

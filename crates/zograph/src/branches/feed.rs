@@ -141,8 +141,12 @@ impl Database {
         let cursor = decode_cursor_with_commits::<FeedPosition>(&scope, request.cursor.as_deref())?;
         let mut position = match cursor {
             Some((position, commits)) => {
-                commits.check(&[(&branch, position.get_last_version())]).await?;
                 let is_format_1 = request.cursor.iter().any(|it| is_format_1_cursor(&scope, it));
+                let version = match is_format_1 && commits.is_empty() {
+                    true => position.version,
+                    false => position.get_last_version(),
+                };
+                commits.check(&[(&branch, version)]).await?;
                 FeedPosition {
                     has_format_1_order: is_format_1 && position.partial.is_some(),
                     ..position

@@ -1,4 +1,5 @@
-//! The entry of one name in the catalog, racing deletions, re-creations, takeovers and collectors.
+//! The entry of one name in the catalog, racing deletions, re-creations, takeovers, collectors
+//! and an operator who puts an earlier head back.
 //!
 //! Each change of a head is one atomic step. An update of the catalog is a message, which may arrive
 //! at any later time, and more than once.
@@ -24,6 +25,10 @@ enum Safeguard {
     MonotonicFence,
     /// Only a vacant head justifies a deactivation.
     VacantHead,
+    /// An epoch that starts on a live branch without a witness activates the entry too.
+    WitnessCheck,
+    /// An activation that loses to an entry which the head has not reached is repeated for good.
+    RestoredSequence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,6 +49,11 @@ struct State {
     entry_position: u8,
     is_active: bool,
     updates: BTreeSet<Update>,
+    /// The sequence, the position and the liveness of a head that the operator has saved.
+    saved_head: Option<(u8, u8, bool)>,
+    /// Whether that head has been put back, and whether it has had no record since.
+    is_restored: bool,
+    is_unwritten: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +72,9 @@ enum Action {
     /// A collector, or the process that has released the role, reads the head.
     Inspect,
     Deliver(Update),
+    SaveHead,
+    /// Stops all processes, and puts the saved head back.
+    RestoreHead,
 }
 
 #[derive(Debug)]
@@ -72,6 +85,18 @@ struct CatalogModel {
 impl CatalogModel {
     fn has(&self, safeguard: Safeguard) -> bool {
         self.omitted != Some(safeguard)
+    }
+
+    /// The witness of a name exists while its entry is active.
+    fn may_skip_activation(&self, state: &State) -> bool {
+        state.is_live && (state.is_active || !self.has(Safeguard::WitnessCheck))
+    }
+
+    fn activate_entry(&self, state: &mut State, sequence: u8) {
+        self.apply_update(state, Update::Activate { sequence });
+        if !state.is_active && state.is_restored && self.has(Safeguard::RestoredSequence) {
+            self.apply_update(state, Update::Activate { sequence: u8::MAX });
+        }
     }
 
     fn apply_update(&self, state: &mut State, update: Update) {
@@ -103,7 +128,7 @@ impl Model for CatalogModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::Activate, Action::Inspect]);
+        actions.extend([Action::Activate, Action::Inspect, Action::SaveHead, Action::RestoreHead]);
         actions.extend(state.updates.iter().copied().map(Action::Deliver));
         if state.sequence < MAX_SEQUENCE {
             actions.extend([Action::Claim, Action::Release]);
@@ -118,21 +143,24 @@ impl Model for CatalogModel {
         match action {
             Action::Claim => {
                 state.sequence += 1;
-                state.committer = Some((state.sequence, state.is_live));
+                state.committer = Some((state.sequence, self.may_skip_activation(&state)));
             }
             Action::TakeOver { is_live } => {
                 state.committer?;
                 let sequence = state.sequence + 1;
-                if !state.is_live && self.has(Safeguard::ActivationBeforeTakeover) {
-                    self.apply_update(&mut state, Update::Activate { sequence });
+                if !self.may_skip_activation(&state)
+                    && self.has(Safeguard::ActivationBeforeTakeover)
+                {
+                    self.activate_entry(&mut state, sequence);
                 }
+                state.is_unwritten = false;
                 let committer = Some((sequence, is_live));
                 state =
                     State { sequence, position: state.position + 1, is_live, committer, ..state };
             }
             Action::Activate => {
                 let (sequence, _) = state.committer.filter(|&(_, may_publish)| !may_publish)?;
-                self.apply_update(&mut state, Update::Activate { sequence });
+                self.activate_entry(&mut state, sequence);
                 state.committer = Some((sequence, true));
             }
             Action::Publish { is_live } => {
@@ -143,6 +171,7 @@ impl Model for CatalogModel {
                 state.sequence += 1;
                 state.position += 1;
                 state.is_live = is_live;
+                state.is_unwritten = false;
             }
             Action::Release => {
                 state.committer.take()?;
@@ -155,6 +184,15 @@ impl Model for CatalogModel {
                     state.updates.insert(Update::Deactivate { sequence, position });
                 }
             }
+            Action::SaveHead if state.saved_head.is_none() && !state.is_restored => {
+                state.saved_head = Some((state.sequence, state.position, state.is_live));
+            }
+            Action::SaveHead => {}
+            Action::RestoreHead => {
+                (state.sequence, state.position, state.is_live) = state.saved_head.take()?;
+                (state.committer, state.is_restored, state.is_unwritten) = (None, true, true);
+                state.updates.clear();
+            }
             Action::Deliver(update) => self.apply_update(&mut state, update),
         }
         (state != *previous).then_some(state)
@@ -163,7 +201,9 @@ impl Model for CatalogModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(INVARIANT, |_, state: &State| {
-                state.is_active || (!state.is_live && state.entry_position == state.position)
+                state.is_active
+                    || state.is_unwritten
+                    || (!state.is_live && state.entry_position == state.position)
             }),
             Property::sometimes("a used name is deactivated", |_, state: &State| {
                 !state.is_active && state.position >= 4
@@ -186,6 +226,8 @@ fn each_catalog_safeguard_is_necessary() {
         SequenceFence,
         MonotonicFence,
         VacantHead,
+        WitnessCheck,
+        RestoredSequence,
     ] {
         let model = CatalogModel { omitted: Some(safeguard) };
         assert_eq!(find_violated_property(model), Some(INVARIANT), "without {safeguard:?}");

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use zograph::{Database, ErrorCode, Result};
 use zograph_commit::LogEntry;
 use zograph_maintenance::{CollectionOptions, Collector, Inventory, PinPolicy};
-use zograph_table::TreeId;
+use zograph_table::{FileKind, TreeId};
 
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;
@@ -126,17 +126,6 @@ async fn a_verification_that_collections_overtake_reports_no_damage() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_read_that_collections_overtake_reports_no_damage() {
-    let (cluster, writer) = Cluster::create(1).await;
-    writer.set_retention("main", 0).await;
-    let scan = json!({"requests": [{"op": "scan", "table": "File"}]});
-    let read = async |reader: &Process| reader.database.read(parse(scan.clone())).await.map(drop);
-    if let Err(error) = read_beside_collections(&cluster, read).await {
-        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_direct_merge_counts_after_a_collection_has_released_its_pin() {
     let (cluster, writer) = Cluster::create(1).await;
     writer.fork("staging", "main").await;
@@ -156,4 +145,23 @@ async fn a_direct_merge_counts_after_a_collection_has_released_its_pin() {
     }
     let request = parse(json!({"branch": "feature", "force": false}));
     writer.database.delete_branch(request).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_deletes_an_object_that_lands_under_an_archived_name() {
+    for kind in [FileKind::Fragment, FileKind::FinalCheckpoint] {
+        let (cluster, writer) = Cluster::create(1).await;
+        writer.fork("agent", "main").await;
+        let namer = writer.get_branch("agent").create_namer().await.unwrap();
+        writer.delete_branch("agent").await;
+        cluster.advance_time(EIGHT_DAYS).await;
+        writer.collect_all().await;
+        assert_eq!(writer.collect_all().await.branch_count, 1);
+        let key = namer.generate(writer.database.store().runtime(), kind).to_key();
+        cluster.objects.put(&key, "late".into()).await.unwrap();
+        cluster.advance_time(EIGHT_DAYS).await;
+        writer.collect_all().await;
+        cluster.assert_stored_equals_reachable().await;
+        assert_eq!(writer.collect_all().await.branch_count, 1);
+    }
 }

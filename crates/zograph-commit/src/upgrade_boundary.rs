@@ -8,28 +8,31 @@ use crate::identity::publication::read_optional_object;
 use crate::{Branch, Result};
 
 impl Branch {
-    /// Returns false if the commit `version` is in an intent of the present format, or does not exist.
+    /// Returns whether the database has been upgraded, and is known to have lacked the commit `version` then.
     #[boxed_future]
-    pub async fn may_have_earlier_format(&self, version: u64) -> Result<bool> {
+    pub async fn is_commit_after_upgrade(&self, version: u64) -> Result<bool> {
         let (stored, snapshot) = self.read_state().await?;
+        if !stored.head.had_earlier_format {
+            return Ok(false);
+        }
         let entry = snapshot.get_row::<LogEntry>(LOG_TREE, &LogEntry::encode_key(version)).await?;
-        let Some(LogEntry { position, .. }) = entry else { return Ok(version == 0) };
+        let Some(LogEntry { position, .. }) = entry else { return Ok(version > 0) };
         let intents = if position > snapshot.get_control().get_checkpoint_position() {
             stored.head.intents.clone()
         } else {
             let keys = KeyRange { start: Segment::encode_key(version, position), end: None };
             match snapshot.find_segment(keys).await? {
                 Some(it) if it.base.is_none_or(|base| base.position < position) => it.intents,
-                _ => return Ok(true),
+                _ => return Ok(false),
             }
         };
         let Some(intent) = intents.list_references().find(|it| it.last_position >= position) else {
-            return Ok(true);
+            return Ok(false);
         };
         let key = self.name().format_intent_key(intent.epoch, intent.number);
         Ok(match read_optional_object(self.store(), &key).await? {
-            Some(object) => read_format_version(&key, &object.bytes)? < FORMAT_VERSION,
-            None => true,
+            Some(object) => read_format_version(&key, &object.bytes)? >= FORMAT_VERSION,
+            None => false,
         })
     }
 }

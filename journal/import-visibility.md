@@ -34,10 +34,10 @@ Every import therefore writes the setting `import/REPOSITORY`, which the large o
 
 The row `first-job/DIGEST` keeps the base version of the first job of a write ID. The collector does not delete it, so an import knows of
 its first job even after that job's status is gone. The earlier design fell back because a conflict would have failed every later request
-with that write ID. Now a refusal empties the row: the client has seen the `conflict`, and its next request is a new import.
+with that write ID. A refusal then emptied the row, until a [lost reply](bug-lost-reply-hides-import-conflict.md) showed that the client may not have seen it.
 
 A job of 0.2.0 has no such row. The first version ignored that as too rare, and a model tester lost an import by resending across an upgrade, as the
-manual advises. An earlier `job/` row with the same write ID is now a `conflict`, unless a refusal lies between them. That is why a refusal does not delete the row.
+manual advises. An earlier `job/` row with the same write ID is now a `conflict`.
 
 ## Three imports
 

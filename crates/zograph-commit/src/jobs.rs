@@ -80,8 +80,7 @@ impl Job {
         &self.base
     }
 
-    /// Returns the version at which the first job with this job's write ID was opened. Jobs count
-    /// since the last one that failed with a refusal, after which no client resends its request.
+    /// Returns the version at which the first job with this job's write ID was opened.
     ///
     /// It is a `Conflict` if a release that did not record that version has opened an earlier job.
     #[boxed_future]
@@ -98,7 +97,8 @@ impl Job {
         {
             if entry.version < position && entry.value.map(crate::compute_digest) == Some(hash) {
                 let message = "the first job of this write_id precedes an upgrade, so the commits \
-                               since then are unknown; send it again if its input is still current";
+                               since then are unknown; use a new write_id if its input is still \
+                               current";
                 return Err(Error::new(ErrorCode::Conflict, message));
             }
         }

@@ -12,6 +12,7 @@ use crate::location::{Locator, create_invalid_request_error, quote_excerpt};
 use crate::memory::{MAX_RECORD_BYTES, compute_max_text_bytes};
 use crate::transcoding::transcode_stream;
 
+const ASCII_LABELS: [&str; 3] = ["ascii", "us-ascii", "ansi_x3.4-1968"];
 const MIN_READ_BYTES: usize = 8 << 10;
 /// The buffers of parsed chunks that a reader keeps, to save the page faults of new ones.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
@@ -75,7 +76,10 @@ impl TextReader {
     pub(crate) fn open(stream: ByteStream, target: &Target) -> Result<Self> {
         let Target { locator, options, .. } = target;
         let encoding = options.encoding.as_deref().map(|label| {
-            Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
+            // WHATWG reads these as windows-1252, in which every byte is valid.
+            let is_ascii = ASCII_LABELS.iter().any(|it| it.eq_ignore_ascii_case(label.trim()));
+            let encoding = Encoding::for_label_no_replacement(label.as_bytes());
+            is_ascii.then_some(UTF_8).or(encoding).ok_or_else(|| {
                 locator.reject_input(format!("unknown encoding {}", quote_excerpt(label)))
             })
         });

@@ -131,6 +131,22 @@ impl Statement {
             .any(|kind| matches!(kind, ClauseKind::Write(WriteClause::Delete { detach: true, .. })))
     }
 
+    /// Returns `name` for a statement of the form `MATCH (n {name: $value}) DELETE n`. The value may
+    /// be a literal, and the condition may be in a `WHERE`.
+    pub fn find_deletion_property(&self) -> Option<&str> {
+        let Body::Query(query) = &self.syntax.body else { return None };
+        let clauses = Vec::from_iter(query.list_clauses().map(|clause| &clause.kind));
+        match clauses[..] {
+            [ClauseKind::Match(clause), ClauseKind::Write(WriteClause::Delete { .. })]
+            | [
+                ClauseKind::Match(clause),
+                ClauseKind::Write(WriteClause::Delete { .. }),
+                ClauseKind::Return(_),
+            ] => clause.find_sought_property(),
+            _ => None,
+        }
+    }
+
     /// Returns whether the final `RETURN`, or a `WITH` among those just before it, has `ORDER BY`.
     pub fn is_ordered(&self) -> bool {
         let Body::Query(query) = &self.syntax.body else { return false };

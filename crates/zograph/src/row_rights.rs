@@ -16,6 +16,7 @@ use zograph_table::TreeId;
 
 use crate::branches::LINEAGE_TREE;
 use crate::history::CommitDetails;
+use crate::load::is_repository_key;
 use crate::payload::PayloadKind;
 
 /// No statement removes the IDs of [`remove_id_history`], and they count against the limits of the
@@ -148,7 +149,10 @@ impl RowRights {
                     if !schema_keys.is_empty() {
                         self.check_schema_write(transaction, &schema, kind).await?;
                     }
-                    let is_derived = other_keys.iter().all(|key| Schema::is_derived_key(key));
+                    // The setting that every import writes declares the table of its repository.
+                    let is_derived = other_keys
+                        .iter()
+                        .all(|key| Schema::is_derived_key(key) || is_repository_key(key));
                     trees.extend((!is_derived).then_some(tree));
                 }
                 SETTING_TREE => keys.for_each(|key| {

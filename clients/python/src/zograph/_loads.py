@@ -130,14 +130,18 @@ class LoadOperations(Operations):
         repository: str | None = None,
         table_prefix: str = "",
         prune: bool = False,
+        allow_mass_prune: bool = False,
         file_values: Record | None = None,
         **options: Unpack[GuardedWriteOptions],
     ) -> LoadResult:
         """Imports a SCIP code index as one commit. `prune` deletes the files that it lacks.
 
+        It needs `allow_mass_prune` to shrink the repository by over half and by over 100 files.
         `file_values` sets columns that you have added to `File`, in every file of the index.
         """
         scip = {"repository": repository, "table_prefix": table_prefix, "prune": prune}
+        if allow_mass_prune:
+            scip["allow_mass_prune"] = True
         fields = self._build_fields(options, scip={**scip, "file_values": file_values or {}})
         return await self._run_load([(None, index)], {}, fields)
 

@@ -276,3 +276,25 @@ async fn a_token_limits_a_load_that_opens_the_store() {
     }
     assert!(run("log", "").await.into_text().contains("writer"));
 }
+
+#[tokio::test]
+async fn a_csv_export_of_release_1_loads_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", "store"], arguments, input).await
+    };
+    run("query", "CREATE NODE TABLE Cell(id INT64 PRIMARY KEY, text STRING)").await.into_text();
+    for (escape_formulas, expected_text) in [(false, "'=1+1 \t"), (true, "=1+1 \t")] {
+        // That release wrote no `exact_text`, and quoted no other value beside one of several lines.
+        let files = json!([{"table": "Cell", "file": "Cell.csv", "row_count": 2}]);
+        let manifest = json!({"branch": "main", "version": 3, "format": "csv", "escape_formulas": escape_formulas, "files": files});
+        fs::write(directory.path().join("manifest.json"), manifest.to_string()).unwrap();
+        let content = "id,text\n1,\"'=1+1 \t\"\n2,\"a\n3,b\"\n";
+        fs::write(directory.path().join("Cell.csv"), content).unwrap();
+        run("load .", "").await.into_text();
+        let query = "MATCH (c:Cell) RETURN c.text ORDER BY c.id";
+        let output = run("query --json", query).await.into_text();
+        let response: serde_json::Value = serde_json::from_str(&output).unwrap();
+        assert_eq!(response["rows"], json!([[expected_text], ["a\n3,b"]]));
+    }
+}

@@ -153,16 +153,17 @@ pub(crate) fn encode_owner_key(job_key: &[u8]) -> Bytes {
     [b"job-owner/", job_key].concat().into()
 }
 
-/// The first job of a write ID since the last one that was refused.
+/// The first job of a write ID.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FirstJob {
     pub(crate) id: JobId,
     pub(crate) base_version: u64,
+    /// Whether the row was empty. An earlier release emptied it when it refused a job.
     pub(crate) follows_refusal: bool,
 }
 
-/// The key of a [`FirstJob`]. A refusal empties the row, and a success deletes it. Like the write ID,
-/// it does not expire.
+/// The key of a [`FirstJob`]. Only a success deletes the row: the reply with a refusal may be lost,
+/// and the client then resends its request. Like the write ID, the row does not expire.
 pub(crate) fn encode_first_job_key(write_id_hash: [u8; 16]) -> Bytes {
     [&b"first-job/"[..], &write_id_hash].concat().into()
 }
@@ -258,11 +259,10 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         if write_id_hash.is_some() && !is_restartable(&status.state) {
             transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key()));
         }
-        match (write_id_hash.map(encode_first_job_key), &status.state) {
-            (None, _) => {}
-            (_, JobState::Failed(error)) if error.code.is_fault() => {}
-            (Some(key), JobState::Failed(_)) => transaction.put(SETTING_TREE, key, Bytes::new()),
-            (Some(key), _) => transaction.delete(SETTING_TREE, key),
+        if let Some(hash) = write_id_hash
+            && !matches!(status.state, JobState::Failed(_))
+        {
+            transaction.delete(SETTING_TREE, encode_first_job_key(hash));
         }
         transaction.put(JOB_TREE, id.encode_key(), encode_row(&status));
         transaction.edits.push(Edit::CloseJob(id));

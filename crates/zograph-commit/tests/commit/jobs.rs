@@ -81,7 +81,7 @@ async fn job_that_promotes_a_backup_during_a_slow_head_read_is_reported_as_runni
 }
 
 #[tokio::test(start_paused = true)]
-async fn first_version_is_a_conflict_once_after_a_job_of_an_earlier_release() -> Result<()> {
+async fn first_version_is_a_conflict_after_a_job_of_an_earlier_release() -> Result<()> {
     use zograph_commit::{Error, ErrorCode, JobRequest, NodeOptions};
     let cluster =
         Cluster::start(1, zograph_emulator::Profile::S3, 1, true, NodeOptions::default()).await?;
@@ -91,12 +91,13 @@ async fn first_version_is_a_conflict_once_after_a_job_of_an_earlier_release() ->
     open_job().await?.fail(Error::new(ErrorCode::Unavailable, "stopped")).await?;
     // 0.2.0 did not write this row.
     branch.write(crate::cluster::create_write("downgrade", "delete-settings first-job/")).await?;
-    for code in [ErrorCode::Unavailable, ErrorCode::Conflict] {
+    for code in [ErrorCode::Unavailable, ErrorCode::Conflict, ErrorCode::Conflict] {
         let job = open_job().await?;
         assert_eq!(job.read_first_version().await.map_err(|it| it.code), Err(ErrorCode::Conflict));
         job.fail(Error::new(code, "failed")).await?;
     }
-    let job = open_job().await?;
+    let job = branch.open_maintenance_job(JobRequest { write_id: Some("new".into()), ..request });
+    let job = job.await?;
     assert_eq!(job.read_first_version().await?, job.base().version());
     Ok(())
 }

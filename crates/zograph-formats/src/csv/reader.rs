@@ -177,6 +177,12 @@ impl Layout {
         if self.header.as_deref() == Some(line) {
             return Err(create_invalid_request_error("the line repeats the header; remove it"));
         }
+        if record.starts_with(BYTE_ORDER_MARK) {
+            return Err(create_invalid_request_error(
+                "the line starts with a byte-order mark, as after a concatenation of files; remove \
+                 it, or quote the value if the mark is part of it",
+            ));
+        }
         // In any other record, a line that ends differently gives a wrong number of fields.
         let has_line_break =
             |field: &Field<'_>| !field.is_quoted && field.text.contains(['\r', '\n']);

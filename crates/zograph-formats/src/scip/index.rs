@@ -60,6 +60,8 @@ pub struct ScipIndex {
     pub digest: InputDigest,
     /// The first component of every path.
     pub repository: String,
+    /// The normalized directory that the paths of the index are relative to.
+    pub project_root: String,
     /// Sorted by path.
     pub documents: Vec<DocumentLocation>,
 }
@@ -124,7 +126,7 @@ impl ScipIndex {
             }
         }
         let documents = normalized_documents.into_values().collect();
-        Ok(Self { file, locator, digest, documents, repository })
+        Ok(Self { file, locator, digest, documents, repository, project_root: root.format_path() })
     }
 
     /// Blocks until `memory` has room for the documents at `positions`, and returns their

@@ -21,6 +21,11 @@ impl ProjectRoot {
         Self { components: split_components(&path, is_posix), is_posix }
     }
 
+    /// Returns a path that is the same for all spellings of the root.
+    pub(super) fn format_path(&self) -> String {
+        format!("{}{}", if self.is_posix { "/" } else { "" }, self.components.join("/"))
+    }
+
     /// Returns the name of the directory, unless the root lacks it or it is not UTF-8.
     pub(super) fn get_directory_name(&self) -> Option<&str> {
         self.components.last().map(String::as_str).filter(|&name| {

@@ -55,7 +55,7 @@ fn saved_forms_give_the_same_rows() {
 #[test]
 fn malformed_files_name_the_line_and_the_cause() {
     let compressed = zstd::encode_all(&b"path\na\nb\nc\n"[..], 1).unwrap();
-    let cases: [(&[u8], &[&str]); 20] = [
+    let cases: [(&[u8], &[&str]); 21] = [
         (b"", &["no header"]),
         (b"Report\npath\na\n", &["line 1", "--skip-lines"]),
         (b"path,sise\n", &["line 1", "\"sise\"", "--ignore-unknown-columns"]),
@@ -71,6 +71,7 @@ fn malformed_files_name_the_line_and_the_cause() {
         (b"path,note\na,\"x\\\"y\"\n", &["line 2", "doubled"]),
         (b"path,note\na,x\npath,note\n", &["line 3", "repeats the header"]),
         (b"\xef\xbb\xbfpath\na\n\xef\xbb\xbfpath\n", &["line 3", "repeats the header"]),
+        (b"\xef\xbb\xbfpath\na\n\xef\xbb\xbfb\n", &["line 3", "byte-order mark"]),
         (b"path,note\ra,x\r\nb,y\r\n", &["line 3", "line ending"]),
         (b"path\na\rb\r", &["line 2", "line ending"]),
         (b"path\na\n\xe9\n", &["line 3", "--encoding"]),
@@ -214,4 +215,13 @@ fn another_spelling_is_read_only_if_it_has_one_meaning() {
     }
     assert_refused(read_line("1;2-Jan-90"), &["YYYY-MM-DD"]);
     assert_refused(read_line("1,234;1990-01-02"), &["decimal mark"]);
+}
+
+#[test]
+fn ascii_is_not_read_as_windows_1252() {
+    let table = define_table(&[("path", "string")]);
+    let options = ReadOptions { encoding: Some("US-ASCII".into()), ..ReadOptions::default() };
+    let read_text = |text: &[u8]| read_rows(&table, create_input(text, options.clone()));
+    assert_eq!(read_text("path\né\n".as_bytes()).unwrap(), [vec!["é".into()]]);
+    assert_refused(read_text(b"path\n\xe9\n"), &["line 2", "0xe9"]);
 }

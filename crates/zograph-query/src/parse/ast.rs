@@ -339,6 +339,37 @@ impl Query {
     }
 }
 
+impl MatchClause {
+    /// Returns the property that the clause compares with a literal or a parameter, if it has one
+    /// node and no other condition.
+    pub(crate) fn find_sought_property(&self) -> Option<&str> {
+        let [PathPattern { nodes, .. }] = &self.paths[..] else { return None };
+        let [node] = &nodes[..] else { return None };
+        let conditions =
+            [node.properties.as_deref(), node.predicate.as_deref(), self.predicate.as_ref()];
+        let [condition] = Vec::from_iter(conditions.into_iter().flatten())[..] else { return None };
+        let is_constant =
+            |it: &Expr| matches!(it.kind, ExprKind::Literal(_) | ExprKind::Parameter(_));
+        let operands = match &condition.kind {
+            ExprKind::Map(entries) => {
+                let [(name, value)] = &entries[..] else { return None };
+                return is_constant(value).then_some(&name.text);
+            }
+            ExprKind::Binary(BinaryOperator::Equal, operands) => &operands[..],
+            ExprKind::Comparison { operators, operands }
+                if operators == &[BinaryOperator::Equal] =>
+            {
+                operands
+            }
+            _ => return None,
+        };
+        let operand = operands.iter().find(|operand| !is_constant(operand))?;
+        let ExprKind::Property(subject, name) = &operand.kind else { return None };
+        (matches!(subject.kind, ExprKind::Variable(_)) && operands.iter().any(is_constant))
+            .then_some(&name.text)
+    }
+}
+
 impl Clause {
     pub(crate) fn is_write(&self) -> bool {
         match &self.kind {

@@ -3,7 +3,7 @@
 //! | Concurrent change | Outcome |
 //! |---|---|
 //! | A row is written again with equal values, as by a restore | None |
-//! | Another import has the file, even unchanged, or prunes it, or a commit deletes it | The file is kept, and reported |
+//! | Another import has the file, even unchanged, or prunes it, or a commit deletes it by its key | The file is kept, and reported |
 //! | Only columns of `File` change that the import does not write | They keep their new values |
 //! | Any other | A conflict |
 //!
@@ -148,6 +148,10 @@ impl Reconciler<'_> {
         let mut compared_rows = Vec::new();
         for (file, change) in rows {
             let writer = self.file_changes.commits.get_writer(change.version);
+            // After the import, the statement might have matched other files than it has.
+            if is_file && writer == Writer::Statement && change.value.is_none() {
+                return Err(self.create_file_conflict(&file));
+            }
             let is_marker = |value| is_deletion_marker(schema, &file, value);
             let is_deletion = is_file
                 && writer == Writer::Commit
@@ -321,8 +325,7 @@ impl Reconciler<'_> {
     /// Returns the conflict for the file `key`. It asks for a new plan if the import must overwrite
     /// the file.
     pub(super) fn create_file_conflict(&self, key: &Bytes) -> Error {
-        let reason =
-            "or one of its edges was changed by another commit during the import; run it again";
+        let reason = "or one of its edges was changed by another commit during the import; run it again with a new write_id";
         let Some((scope, Ok(files))) =
             self.plan.import.as_ref().map(|scope| (scope, self.plan.get_table(scope.record.files)))
         else {

@@ -2,7 +2,8 @@
 //!
 //! An import writes only the rows that differ, and a later commit can write the same rows again. So
 //! the rows do not show which files were imported, and the log entry of each import lists them.
-//! Likewise, the deletion of an absent file changes no row, so its log entry lists the file.
+//! Likewise, the deletion of an absent file changes no row, so its log entry lists the file. An empty list
+//! marks a commit whose statements select their files by a condition.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +13,7 @@ use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{Direction, Schema, TableId};
+use zograph_query::Statement;
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, TreeId};
 
@@ -124,12 +126,31 @@ pub(crate) async fn record_absent_deletions(
     Ok(())
 }
 
+/// Stores the log details of a commit whose statements have changed `tables`. `statement` is its only
+/// statement, unless it is a transaction or a job.
+pub(crate) fn attach_statement_details(
+    tables: Vec<String>,
+    statement: Option<&Statement>,
+    transaction: &mut Transaction,
+) {
+    let suffix = ScipTable::File.format_name("");
+    let may_select_files = tables.iter().any(|name| name.ends_with(&suffix))
+        && statement.and_then(Statement::find_deletion_property) != Some("path");
+    let details = CommitDetails::new(CommitKind::Commit, tables);
+    match may_select_files {
+        true => details.attach_with(&encode_row(&Vec::<(TableId, Bytes)>::new()), transaction),
+        false => details.attach(transaction),
+    }
+}
+
 /// The kind of commit that last wrote a row.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Writer {
     Import,
-    /// Mutations or a statement.
+    /// Mutations, or a statement that deletes one file by its path.
     Commit,
+    /// Any other statements.
+    Statement,
     TableLoad,
     /// A restore, a revert or a merge, whose result depends on the rows that precede it.
     BranchOperation,
@@ -168,8 +189,12 @@ impl ConcurrentCommits {
                 let writer = match CommitDetails::decode_attachment(entry)? {
                     (CommitKind::Commit, None) => continue,
                     (CommitKind::Commit, Some(keys)) => {
-                        commits.add_deletions(entry.version, decode_row("log entry", keys)?, scope);
-                        continue;
+                        let keys: Vec<_> = decode_row("log entry", keys)?;
+                        if !keys.is_empty() {
+                            commits.add_deletions(entry.version, keys, scope);
+                            continue;
+                        }
+                        Writer::Statement
                     }
                     (CommitKind::Load, None) => Writer::TableLoad,
                     (CommitKind::Load, Some(record)) => {

@@ -207,8 +207,8 @@ impl LoadWrite {
             Err(Error { code: ErrorCode::VersionExpired, .. }) => {
                 let message = format!(
                     "version {version}, at which the first job of this write_id started, has \
-                     expired, so the import could overwrite newer files; run it again if its index \
-                     is still current"
+                     expired, so the import could overwrite newer files; use a new write_id if its \
+                     index is still current"
                 );
                 Err(Error::new(ErrorCode::Conflict, message))
             }

@@ -18,7 +18,7 @@ use super::KeptFiles;
 use super::import_log::{ImportRecord, MAX_RECORDED_KEY_BYTES};
 use super::plan::{LoadPlan, TableMode, TablePlan};
 use super::reconcile::Reconciler;
-use super::scip::is_prunable;
+use super::scip::{RepositoryUpdate, is_deletion_marker, is_prunable};
 use super::view::TreeView;
 use crate::rebase::{ConflictKeyBuilder, KeyPart, KeyRule, KeySet, WriteKind, hash_key};
 
@@ -34,6 +34,7 @@ const COPIED_ROWS_PER_CORRECTION: u64 = 16;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ImportScope {
     pub(super) record: ImportRecord,
+    pub(super) repository: RepositoryUpdate,
     /// The base of the import's first job.
     pub(super) first_version: u64,
     /// The hashes of their keys. A collision only adds a file that the index does not have.
@@ -53,6 +54,7 @@ impl ImportScope {
     /// `file_keys` are the files of the index, and `pruned_keys` those that the import deletes.
     pub(super) fn new(
         mut record: ImportRecord,
+        repository: RepositoryUpdate,
         file_keys: Vec<Bytes>,
         pruned_keys: &[Bytes],
     ) -> Self {
@@ -61,6 +63,7 @@ impl ImportScope {
         record.file_keys = (byte_count <= MAX_RECORDED_KEY_BYTES).then_some(file_keys);
         Self {
             record,
+            repository,
             first_version: 0,
             key_hashes,
             kept_keys: BTreeSet::new(),
@@ -282,7 +285,10 @@ impl Reconciler<'_> {
         for keys in keys.chunks(FILE_GROUP_LENGTH) {
             for row in self.read_imported_rows(&files.schema, keys).await? {
                 let ImportedRow { key, loaded, planned, current, .. } = row;
-                let Some(loaded) = loaded else { return Err(self.create_file_conflict(&key)) };
+                let loaded = match loaded {
+                    Some(loaded) if !is_deletion_marker(&files.schema, &key, &loaded)? => loaded,
+                    _ => return Err(self.create_file_conflict(&key)),
+                };
                 let value = self.complete_row(files, &key, &loaded, None, current.as_deref())?;
                 self.patch_indexes(&files.schema, &key, current.as_deref(), Some(&value))?;
                 self.patch_node(&files.schema, key, planned.as_deref(), value)?;

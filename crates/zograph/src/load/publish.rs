@@ -9,7 +9,7 @@ use zograph_store::boxed_future;
 use super::import_log::ImportRecord;
 use super::plan::LoadPlan;
 use super::reconcile::Reconciler;
-use super::scip::FileCommit;
+use super::scip::{FileCommit, list_generation_columns};
 use super::{KeptFiles, TableSummary};
 use crate::CommitKind;
 use crate::counts::attach_counts_excluding;
@@ -49,8 +49,7 @@ pub(super) struct LoadResult {
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
     let (guards, payload): (Bytes, LoadPayload) = decode_payload(&payload)?;
     let MutationBatch { expected_version, preconditions, .. } = MutationBatch::decode(&guards)?;
-    let bounds = preconditions.iter().flat_map(|it| &it.less_than).flat_map(|bounds| &bounds.0);
-    let generation_columns = bounds.map(|(name, _)| name.to_string()).collect();
+    let generation_columns = list_generation_columns(&preconditions);
     let mut graph = Graph::open(transaction).await?;
     let (mut result, import, identical_count) = match payload {
         LoadPayload::Replay => {
@@ -89,6 +88,8 @@ async fn publish_runs(
 ) -> Result<(LoadResult, Option<ImportRecord>, u64)> {
     if let Some(scope) = &plan.import {
         scope.record.watch_imports(transaction);
+        let files = &plan.get_table(scope.record.files)?.schema;
+        scope.repository.store_record(files, transaction).await?;
     }
     let stored_schema = Schema::read(transaction).await?;
     let schema = plan.record_removed_columns(&stored_schema);

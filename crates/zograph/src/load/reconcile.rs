@@ -26,6 +26,7 @@ use super::LoadMode;
 use super::file_changes::FileChanges;
 use super::partial::{ColumnMask, check_new_row, fill_omitted_columns};
 use super::plan::{LoadPlan, TableMode, TablePlan, encode_default_node, visit_index_changes};
+use super::scip::is_deletion_marker;
 use super::view::TreeView;
 use crate::rebase::{ConcurrentChanges, request_catch_up};
 
@@ -445,7 +446,8 @@ impl<'a> Reconciler<'a> {
         Ok(())
     }
 
-    /// Returns whether the row `key` of `table` is an edge whose endpoint the result lacks.
+    /// Returns whether the row `key` of `table` is an edge whose endpoint the result lacks, or has
+    /// only as a deletion marker.
     #[boxed_future]
     pub(super) async fn removes_endpoint(&self, table: &TableSchema, key: &[u8]) -> Result<bool> {
         let Some(endpoints) = table.endpoints else { return Ok(false) };
@@ -459,7 +461,9 @@ impl<'a> Reconciler<'a> {
                     nodes.get_entry(node).await?.flatten()
                 }
             };
-            if value.is_none() {
+            let Some(value) = value else { return Ok(true) };
+            let is_file = self.plan.import.as_ref().is_some_and(|scope| scope.record.files == id);
+            if is_file && is_deletion_marker(self.schema.get_table_by_id(id)?, node, &value)? {
                 return Ok(true);
             }
         }

@@ -15,8 +15,7 @@ use super::json::decode_parameters;
 use super::transaction::TransactionPayload;
 use super::update::PreparedUpdate;
 use super::{ENGINE, convert_output, index, reject_request};
-use crate::CommitKind;
-use crate::history::CommitDetails;
+use crate::load::attach_statement_details;
 use crate::payload::{PayloadKind, decode_payload};
 use crate::rebase::ChangeSet;
 
@@ -117,13 +116,20 @@ impl StatementRequest<'_> {
         Ok(BoundStatement { statement, parameters, parameter_types, _reservations: reservations })
     }
 
-    async fn execute_statement(&self, graph: &mut Graph<'_>) -> Result<QueryOutput> {
+    /// Also returns the parsed statement.
+    async fn execute_statement(
+        &self,
+        graph: &mut Graph<'_>,
+    ) -> Result<(QueryOutput, Arc<Statement>)> {
         let transaction = graph.transaction();
         check_expected_version(self.expected_version, transaction)?;
         let (tables, seed) = (transaction.snapshot().tables(), transaction.get_seed());
         let bound =
             self.bind_parameters(tables, Limits::WRITE, |it| transaction.hold_memory(it)).await?;
-        ENGINE.execute(&bound.statement, bound.get_parameters(), graph, Limits::WRITE, seed).await
+        let parameters = bound.get_parameters();
+        let output =
+            ENGINE.execute(&bound.statement, parameters, graph, Limits::WRITE, seed).await?;
+        Ok((output, bound.statement))
     }
 }
 
@@ -156,11 +162,12 @@ pub(super) fn decode_statement(payload: &[u8]) -> Result<StatementRequest<'_>> {
 /// Evaluates a payload of this module, given without its first byte.
 #[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-    let mut graph = Graph::open(transaction).await?;
+    let (mut graph, mut statement) = (Graph::open(transaction).await?, None);
     let result = match decode_payload(&payload)? {
         QueryPayload::Statement(_) | QueryPayload::TypedStatement { .. } => {
             let request = decode_statement(&payload)?;
-            let output = request.execute_statement(&mut graph).await?;
+            let (output, parsed) = request.execute_statement(&mut graph).await?;
+            statement = Some(parsed);
             encode_result(&convert_output(output, request.typed_results))
         }
         QueryPayload::Transaction(statements) => {
@@ -179,6 +186,6 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     if !tables.is_empty() {
         transaction.confirm_inferred_guard();
     }
-    CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
+    attach_statement_details(tables, statement.as_deref(), transaction);
     result
 }

@@ -23,14 +23,14 @@ use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 use super::payload::{QueryPayload, decode_statement, encode_result};
 use super::{ENGINE, convert_output};
 use crate::counts::prepend_counts;
-use crate::history::CommitDetails;
+use crate::load::attach_statement_details;
 use crate::payload::PayloadKind;
 use crate::rebase::{
     Bounds, ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyRule, Rebase, RebasePolicy,
     WriteKind,
 };
 use crate::write::{WriteJob, WriteOptions};
-use crate::{CommitKind, Database, RowCounts, RowRights, WriteResponse};
+use crate::{Database, RowCounts, RowRights, WriteResponse};
 
 /// A job stores its writes when they reach this many times the size of the largest logged commit.
 const BUFFERED_COMMIT_COUNT: usize = 4;
@@ -191,7 +191,7 @@ impl PreparedUpdate {
         self.run_steps(changes, &mut graph, None).await?;
         self.table_names.iter().for_each(|name| graph.record_table_change(name));
         let table_names = graph.finish().await?;
-        CommitDetails::new(CommitKind::Commit, table_names).attach(transaction);
+        attach_statement_details(table_names, None, transaction);
         Ok(prepend_counts(self.counts, &self.result))
     }
 }

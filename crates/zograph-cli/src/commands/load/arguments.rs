@@ -117,6 +117,9 @@ struct ScipArguments {
     /// Delete the repository's files that the index does not have
     #[arg(long, conflicts_with = "inputs")]
     prune: bool,
+    /// Let --prune shrink the repository by over half and over 100 files, as a truncated index would
+    #[arg(long, requires = "prune")]
+    allow_mass_prune: bool,
     /// Values for columns that you have added to File, such as '{"generation":7}'
     #[arg(long, value_name = "JSON", conflicts_with = "inputs",
         value_parser = |text: &str| parse_exact_json::<BTreeMap<String, Value>>(text.as_bytes()))]
@@ -239,13 +242,15 @@ impl LoadArguments {
             temporary_directory: given.temporary_directory.unwrap_or(default.temporary_directory),
         };
         let Self { mode, on_duplicate, create_missing_endpoints, reset_omitted_columns, .. } = self;
-        let ScipArguments { scip, repository, table_prefix, prune, file_values } = self.scip;
+        let ScipArguments { scip, repository, table_prefix, prune, allow_mass_prune, file_values } =
+            self.scip;
         let content = match scip {
             Some(path) => {
                 let options = ScipOptions {
                     repository,
                     table_prefix: table_prefix.unwrap_or_default(),
                     prune,
+                    allow_mass_prune,
                     file_values: file_values.unwrap_or_default(),
                 };
                 LoadContent::Scip(create_input(&path, ReadOptions::default())?, options)

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::ScipTable;
-use zograph_graph::{Direction, Graph, run_concurrently, run_sorted_lookups};
+use zograph_graph::{Direction, Graph, Value, run_concurrently, run_sorted_lookups};
 use zograph_store::boxed_future;
 use zograph_table::MemoryClass;
 
+use super::pruning::encode_deletion_marker;
 use super::rows::{PackedFile, PackedRows, Tables, ValueTranslator, create_templates};
 use super::tables::find_preparation;
-use super::{ScipImport, encode_changed_file, is_prunable};
+use super::{RepositoryUpdate, ScipImport, encode_changed_file, is_prunable};
 use crate::load::import_log::ImportRecord;
 use crate::load::publish::{LoadPayload, LoadResult};
 use crate::load::write::LoadWrite;
@@ -31,9 +32,8 @@ const MAX_EXAMINED_FILE_COUNT: usize = 1_000;
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::load) struct FileCommit {
     table_prefix: String,
-    repository: String,
-    /// Whether the other files of `repository` are deleted.
-    prunes: bool,
+    repository: RepositoryUpdate,
+    file_values: BTreeMap<String, Value>,
     files: Vec<PackedFile>,
 }
 
@@ -80,8 +80,8 @@ impl LoadWrite {
         };
         let payload = LoadPayload::Files(FileCommit {
             table_prefix: options.table_prefix.clone(),
-            repository: index.repository.clone(),
-            prunes: options.prune,
+            repository: RepositoryUpdate::new(import, &self.guards.preconditions),
+            file_values: options.file_values.clone(),
             files,
         });
         let digest = self.compute_digest(&[index.digest]);
@@ -132,6 +132,7 @@ impl FileCommit {
         let mut writer =
             FileWriter { graph, tables, templates: create_templates()?, counts: BTreeMap::new() };
         let files = Arc::clone(&writer.tables[&ScipTable::File]);
+        self.repository.store_record(&files, writer.graph.transaction_mut()).await?;
         let encode_key = |packed: &PackedFile| {
             files.encode_key(&[
                 files.convert_value(0, packed.file.get("path").cloned().unwrap_or_default())?
@@ -155,8 +156,9 @@ impl FileCommit {
             }
         }
         writer.add_missing_symbols(symbols.into_iter().collect()).await?;
-        if self.prunes {
-            writer.prune_files(&self.repository, &keys.iter().cloned().collect()).await?;
+        if self.repository.prunes {
+            let kept_keys = keys.iter().cloned().collect();
+            writer.prune_files(&self.repository, &self.file_values, &kept_keys).await?;
         }
         let changed_tables = writer.counts.into_iter().filter(|(_, counts)| *counts != [0, 0]);
         let tables = changed_tables.map(|(table, [row_count, deleted_row_count])| TableSummary {
@@ -167,7 +169,7 @@ impl FileCommit {
         });
         let result =
             LoadResult { tables: tables.collect(), kept: Default::default(), upload_digest: None };
-        let record = ImportRecord::new(files.id, self.repository, self.prunes);
+        let record = ImportRecord::new(files.id, self.repository.name, self.repository.prunes);
         Ok((result, ImportRecord { file_keys: Some(keys), ..record }))
     }
 }
@@ -243,17 +245,24 @@ impl FileWriter<'_, '_> {
         Ok(endpoints)
     }
 
-    /// Deletes the files of `repository` other than `kept_keys`.
-    async fn prune_files(&mut self, repository: &str, kept_keys: &BTreeSet<Bytes>) -> Result<()> {
-        let files = Arc::clone(&self.tables[&ScipTable::File]);
+    /// Deletes the files of the repository other than `kept_keys`.
+    async fn prune_files(
+        &mut self,
+        update: &RepositoryUpdate,
+        file_values: &BTreeMap<String, Value>,
+        kept_keys: &BTreeSet<Bytes>,
+    ) -> Result<()> {
+        let (files, repository) = (Arc::clone(&self.tables[&ScipTable::File]), &update.name);
         let range = files.get_key_prefix_range(&format!("{repository}/"));
         let transaction = self.graph.transaction();
         let rows =
             transaction.scan(files.get_primary_tree(), range, MAX_EXAMINED_FILE_COUNT + 1).await?;
-        let mut keys = Vec::new();
+        let columns = update.compute_record(&files, transaction).await?.generation_columns;
+        let (mut keys, mut markers) = (Vec::new(), Vec::new());
         for (key, value) in &rows {
             if !kept_keys.contains(key) && is_prunable(&files, key, value, repository)? {
                 keys.push(key.clone());
+                markers.push(encode_deletion_marker(&files, (key, value), file_values, &columns)?);
             }
         }
         if rows.len() > MAX_EXAMINED_FILE_COUNT || keys.len() > MAX_FILE_COUNT {
@@ -262,10 +271,13 @@ impl FileWriter<'_, '_> {
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
         self.read_files(&keys).await?;
-        for key in keys {
+        for (key, marker) in keys.into_iter().zip(markers) {
             self.replace_edges(&key, &BTreeMap::new()).await?;
             self.graph.delete_row(&files, &key, false).await?;
-            self.add_counts(ScipTable::File, 0, 1);
+            match marker {
+                Some(marker) => self.write_row(ScipTable::File, key, None, marker)?,
+                None => self.add_counts(ScipTable::File, 0, 1),
+            }
         }
         Ok(())
     }

@@ -16,7 +16,8 @@ use zograph_graph::{Direction, Precondition, SortOrder, TableSchema, run_concurr
 use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, ScanOptions};
 
-use super::{ScipImport, encode_changed_file, is_prunable};
+use super::pruning::encode_deletion_marker;
+use super::{RepositoryUpdate, ScipImport, encode_changed_file, is_prunable};
 use crate::load::build::build_plan;
 use crate::load::cascade::Cascade;
 use crate::load::context::{LoadContext, encode_origin};
@@ -56,6 +57,7 @@ struct ImportJob {
     base: Transaction,
     import: Arc<ScipImport>,
     inputs: BTreeMap<ScipTable, Arc<TableInput>>,
+    generation_columns: BTreeSet<String>,
 }
 
 /// Uploads the rows that differ from the base snapshot.
@@ -77,8 +79,16 @@ pub(in crate::load) async fn build_import_plan(
     let byte_count = index.documents.iter().map(|document| document.get_byte_count()).sum();
     context.progress.start_phase("reading", Some(byte_count));
     let base = Transaction::read_only(context.base.clone());
-    let job =
-        Arc::new(ImportJob { context: context.clone(), base, import: import.clone(), inputs });
+    let repository = RepositoryUpdate::new(&import, preconditions);
+    let record = repository.compute_record(&inputs[&ScipTable::File].table, &base).await?;
+    let job = Arc::new(ImportJob {
+        context: context.clone(),
+        base,
+        import: import.clone(),
+        inputs,
+        generation_columns: record.generation_columns,
+    });
+    let removed_keys = if options.prune { job.list_removed_files().await? } else { Vec::new() };
 
     let task_job = job.clone();
     let start_group = move |documents| {
@@ -87,7 +97,6 @@ pub(in crate::load) async fn build_import_plan(
     let groups = stream::iter(job.group_documents()).map(start_group);
     groups.buffered(context.budget.thread_count).boxed().try_collect::<()>().await?;
     let files = job.get_table(ScipTable::File);
-    let removed_keys = if options.prune { job.list_removed_files().await? } else { Vec::new() };
     let page_bytes =
         context.budget.thread_count * context.budget.chunk_bytes / MAX_GROUP_FILE_COUNT;
     for keys in removed_keys.chunks(MAX_GROUP_FILE_COUNT) {
@@ -106,7 +115,7 @@ pub(in crate::load) async fn build_import_plan(
     let covered_keys = (0..index.documents.len()).map(|position| job.encode_file_key(position));
     let covered_keys = covered_keys.collect::<Result<Vec<_>>>()?;
     let record = ImportRecord::new(files.id, index.repository.clone(), options.prune);
-    let mut scope = ImportScope::new(record, covered_keys, &removed_keys);
+    let mut scope = ImportScope::new(record, repository, covered_keys, &removed_keys);
     scope.guarded_keys = job.list_guarded_files(preconditions)?;
     scope.is_small = import.is_small(removed_keys.len());
     plan.import = Some(scope);
@@ -307,23 +316,25 @@ impl ImportJob {
         sorters.iter_mut().try_for_each(RowSorter::flush_rows)
     }
 
-    /// Lists the keys of the repository's files that the index does not have.
+    /// Lists the keys of the repository's files that the index does not have, unless they are too many.
     async fn list_removed_files(&self) -> Result<Vec<Bytes>> {
         let (files, index) = (self.get_table(ScipTable::File), &self.import.index);
         let range = files.get_key_prefix_range(&format!("{}/", index.repository));
         let mut scanner =
             self.context.base.scan(files.get_primary_tree(), range, ScanOptions::default());
-        let mut keys = Vec::new();
+        let (mut keys, mut stored_count) = (Vec::new(), 0);
         while let Some(Entry { key, value, .. }) = scanner.next().await? {
             let path = files.decode_key(&key)?.remove(0);
             let position = index
                 .documents
                 .binary_search_by_key(&path.as_str(), |document| Some(&document.path));
             let value = value.unwrap_or_default();
-            if position.is_err() && is_prunable(files, &key, &value, &index.repository)? {
-                keys.push(key);
+            if is_prunable(files, &key, &value, &index.repository)? {
+                stored_count += 1;
+                keys.extend(position.is_err().then_some(key));
             }
         }
+        self.import.check_shrinkage(stored_count)?;
         Ok(keys)
     }
 
@@ -358,10 +369,16 @@ impl ImportJob {
         let mut push_row = |table: ScipTable, key: &[u8], value: Option<&[u8]>| {
             sorters[table as usize].push_record(Record { key, value, origin })
         };
+        let files = self.get_table(ScipTable::File);
         match new_rows {
-            None => push_row(ScipTable::File, &key, None)?,
+            None => {
+                let (row, values) =
+                    (old_file.unwrap_or_default(), &self.import.options.file_values);
+                let marker =
+                    encode_deletion_marker(files, (&key, &row), values, &self.generation_columns)?;
+                push_row(ScipTable::File, &key, marker.as_deref())?;
+            }
             Some((_, FileGraph { file, symbols, edges })) => {
-                let files = self.get_table(ScipTable::File);
                 if let Some(value) = encode_changed_file(files, &key, file, old_file.as_deref())? {
                     push_row(ScipTable::File, &key, Some(&value))?;
                 }

@@ -6,12 +6,17 @@
 //! | `commit` | Imports a few files as an ordinary commit |
 //! | `rows` | Encodes the rows of such a commit |
 //! | `job` | Builds the runs of a larger import |
+//! | `pruning` | Selects the files to prune, and encodes their deletion markers |
+//! | `repository` | Keeps the project root and the generation columns of each repository |
 
 mod commit;
 mod job;
+mod pruning;
+mod repository;
 mod rows;
 mod tables;
 
+pub(crate) use repository::is_repository_key;
 pub(crate) use tables::is_cleanup_pending;
 
 use std::sync::Arc;
@@ -26,11 +31,10 @@ use zograph_store::boxed_future;
 pub(super) use self::commit::FileCommit;
 pub use self::commit::MAX_SMALL_INDEX_BYTES;
 pub(super) use self::job::build_import_plan;
+pub(super) use self::pruning::{is_deletion_marker, is_prunable};
+pub(super) use self::repository::{RepositoryUpdate, list_generation_columns};
 use super::{LoadResources, ScipOptions};
 use crate::Database;
-
-/// The `content_hash` of a `File` row that stands for a deleted file.
-const DELETED_CONTENT_HASH: &str = "deleted";
 
 /// An open index, and the rules of its import.
 pub(super) struct ScipImport {
@@ -97,24 +101,4 @@ fn encode_changed_file(
     file.0.extend(added_fields);
     let row = files.convert_row(file)?;
     (Some(&row) != stored.as_ref()).then(|| files.encode_value(&row)).transpose()
-}
-
-/// Returns whether the `File` row `key` only keeps the generation of the file's deletion.
-pub(super) fn is_deletion_marker(files: &TableSchema, key: &[u8], value: &[u8]) -> Result<bool> {
-    let position = files.get_column_position("content_hash")?;
-    Ok(files.decode_column(position, key, value)?.as_str() == Some(DELETED_CONTENT_HASH))
-}
-
-/// Returns whether an import of `repository` that lacks the `File` row `key` prunes it. The path of
-/// another repository's file may start with the same name and a slash.
-pub(super) fn is_prunable(
-    files: &TableSchema,
-    key: &[u8],
-    value: &[u8],
-    repository: &str,
-) -> Result<bool> {
-    let position = files.get_column_position("repository")?;
-    Ok(files.decode_column(position, key, value)?.as_str() == Some(repository)
-        && files.get_key_prefix_range(&format!("{repository}/")).contains(key)
-        && !is_deletion_marker(files, key, value)?)
 }

@@ -11,8 +11,8 @@ use zograph::{Database, ErrorCode, Result};
 
 use super::fixture::*;
 use super::scip::{
-    create_definition, create_document, create_reference, enlarge_index, format_symbol,
-    import_documents,
+    create_definition, create_document, create_import, create_reference, enlarge_index,
+    format_symbol, import_documents,
 };
 use crate::harness::parse;
 
@@ -51,7 +51,7 @@ async fn prune_refuses_an_index_without_documents() {
 
 #[tokio::test(start_paused = true)]
 async fn every_spelling_of_a_project_root_names_the_same_repository() {
-    let database = Cluster::new(2).open_database().await;
+    let mut database = Cluster::new(2).open_database().await;
     for root in [
         "file:///build/café #1",
         "file:///build/café #1/.",
@@ -63,6 +63,10 @@ async fn every_spelling_of_a_project_root_names_the_same_repository() {
         r"C:\build\café #1\",
         r"\\host\share\café #1",
     ] {
+        // These are the first spellings of other directories.
+        if root.contains("c%3A") || root.contains("host") {
+            database = Cluster::new(2).open_database().await;
+        }
         import_with_prune(&database, encode_empty_file(root, "a.py")).await.unwrap();
         assert_eq!(query_rows(&database, LIST_PATHS).await, json!([["café #1/a.py"]]), "{root}");
     }
@@ -99,7 +103,6 @@ async fn concatenated_indexes_must_have_the_same_project_root() {
 
 #[tokio::test(start_paused = true)]
 async fn document_paths_are_normalized() {
-    let database = Cluster::new(5).open_database().await;
     for (root, path, expected) in [
         ("file:///build/shop", "./src//a.py", "shop/src/a.py"),
         ("file:///build/shop", "lib/../src/b.py", "shop/src/b.py"),
@@ -112,6 +115,7 @@ async fn document_paths_are_normalized() {
         ("file:///c%3A/build/shop", r"C:\build\shop\src\b.py", "shop/src/b.py"),
         ("file://host/share/shop", r"\\host\share\shop\src\c.py", "shop/src/c.py"),
     ] {
+        let database = Cluster::new(5).open_database().await;
         import_with_prune(&database, encode_empty_file(root, path)).await.unwrap();
         assert_eq!(query_rows(&database, LIST_PATHS).await, json!([[expected]]), "{path}");
     }
@@ -224,4 +228,76 @@ async fn an_import_of_unchanged_files_adds_the_uses_table_and_module_level_calls
         let query = "MATCH ()-[e:Calls|Uses]->(s) RETURN type(e), s.name ORDER BY s.name";
         assert_eq!(query_rows(&database, query).await, json!([["Uses", "A"], ["Calls", "f"]]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_project_root_with_the_same_name_needs_the_repository_option() {
+    for is_job in [false, true] {
+        let database = Cluster::new(1).open_database().await;
+        let create_load = |project: &str, branch: &str, options: Value| {
+            let documents = vec![create_document(&format!("{project}.py"), vec![])];
+            let documents = if is_job { enlarge_index(documents) } else { documents };
+            let index = encode_project(&format!("file:///{project}/server"), documents);
+            let content = LoadContent::Scip(create_input("index.scip", index), parse(options));
+            LoadRequest { branch: branch.into(), content, ..Default::default() }
+        };
+        let import =
+            |project, branch, options| database.load(create_load(project, branch, options));
+        // The second import starts before the repository has a root.
+        let (first, second) =
+            futures::join!(import("shop", "main", json!({})), import("bank", "main", json!({})));
+        assert_ne!(first.is_ok(), second.is_ok());
+        let [own, other] = if first.is_ok() { ["shop", "bank"] } else { ["bank", "shop"] };
+        let expected_paths = query_rows(&database, LIST_PATHS).await;
+        database.create_branch(parse(json!({"branch": "fork"}))).await.unwrap();
+        for (branch, prune) in [("main", false), ("main", true), ("fork", true)] {
+            let error = import(other, branch, json!({"prune": prune})).await.unwrap_err();
+            let parts = ["/shop/server", "/bank/server", "--repository"];
+            assert_error(&error, ErrorCode::InvalidRequest, &parts);
+        }
+        assert_eq!(query_rows(&database, LIST_PATHS).await, expected_paths);
+
+        import(other, "main", json!({"repository": "server"})).await.unwrap();
+        import(own, "main", json!({})).await.unwrap();
+        import(other, "main", json!({"repository": "server", "prune": true})).await.unwrap();
+        import(other, "main", json!({})).await.unwrap();
+        import(own, "main", json!({})).await.unwrap_err();
+        query_rows(&database, "MATCH (f:File) DELETE f").await;
+        import(own, "main", json!({})).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn prune_refuses_an_index_that_lacks_most_files() {
+    let database = Cluster::new(1).open_database().await;
+    let list_documents = |indexes: std::ops::Range<usize>| {
+        Vec::from_iter(indexes.map(|index| create_document(&format!("{index}.py"), vec![])))
+    };
+    let count_files = || query_rows(&database, "MATCH (f:File) RETURN count(f)");
+    // Neither moving all files nor deleting half of them is refused.
+    for indexes in [0..400, 400..800, 400..600] {
+        import_documents(&database, list_documents(indexes), true).await.unwrap();
+    }
+    for indexes in [400..401, 400..499] {
+        let error = import_documents(&database, list_documents(indexes), true).await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["200 files", "--allow-mass-prune"]);
+        assert_eq!(count_files().await, json!([[200]]));
+    }
+    let options = parse(json!({"prune": true, "allow_mass_prune": true}));
+    database.load(create_import(list_documents(400..401), options)).await.unwrap();
+    assert_eq!(count_files().await, json!([[1]]));
+}
+
+/// The index has the bytes of one whose last file was deleted
+/// (`journal/bug-truncated-index-prunes-repository.md`).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the truncated index pruned a file")]
+async fn prune_refuses_an_index_that_lacks_its_last_document() {
+    let database = Cluster::new(1).open_database().await;
+    let documents = ["a.py", "b.py"].map(|path| create_document(path, vec![]));
+    let index = encode_project("file:///shop", documents.into());
+    import_with_prune(&database, index.clone()).await.unwrap();
+    let truncated = index[..encode_empty_file("file:///shop", "a.py").len()].to_vec();
+    let result = import_with_prune(&database, truncated).await;
+    assert!(result.is_err(), "the truncated index pruned a file");
 }

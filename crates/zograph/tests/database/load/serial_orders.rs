@@ -754,7 +754,7 @@ async fn a_resent_import_keeps_the_files_that_changed_during_its_first_job() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resent_import_fails_once_after_a_conflicting_edit() {
+async fn a_resent_import_keeps_a_file_beside_a_conflicting_edit() {
     let steps = [
         create_import_step("a.py", 6, json!({"file_values": {"generation": 6}})),
         Step::Statement("MATCH (f:File {path: 'repo/b.py'}) SET f.generation = 2"),
@@ -765,10 +765,22 @@ async fn a_resent_import_fails_once_after_a_conflicting_edit() {
         ErrorCode::Conflict,
         "b.py",
     );
-    // The client has seen the conflict, so this request is a new import.
-    let write_id = Some("import".into());
-    let request = LoadRequest { branch: BRANCH.into(), write_id, ..create_large_import() };
-    assert!(harness.database.load(request).await.unwrap().kept.kept_files.is_empty());
+    // The reply with the conflict may be lost, so the client may resend its request again.
+    let create_load = |write_id: &str| LoadRequest {
+        branch: BRANCH.into(),
+        write_id: Some(write_id.into()),
+        ..create_large_import()
+    };
+    let serial = create_harness(&list_code_setup()).await;
+    run_steps(&serial, &steps).await;
+    for _ in 0..2 {
+        let result = harness.database.load(create_load("import")).await;
+        let (actual, expected) =
+            (harness.dump(BRANCH, None).await, serial.dump(BRANCH, None).await);
+        assert!(actual == expected, "the newer file was overwritten");
+        assert_error(result, ErrorCode::Conflict, "new write_id");
+    }
+    assert!(harness.database.load(create_load("other")).await.unwrap().kept.kept_files.is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -906,5 +918,74 @@ async fn a_large_import_fails_after_one_that_counts_as_earlier_than_its_start() 
         assert!(first.await.unwrap().kept.kept_file_count > 0);
         let actual = second.await.map(|it| it.kept.kept_file_count).map_err(|it| it.code);
         assert_eq!(actual, expected, "{repository}, prune: {prune}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_fails_beside_a_deletion_that_depends_on_its_rows() {
+    let create_load = || {
+        create_generation(&["a.py", "added.py"], 5, json!({"file_values": {"generation": 5}}), true)
+    };
+    let by_prefix = "MATCH (f:File) WHERE f.path STARTS WITH 'repo/a' DELETE f";
+    let import = || create_import_step("a.py", 6, json!({"file_values": {"generation": 6}}));
+    for (statement, expected) in [
+        (by_prefix, CONFLICT),
+        ("MATCH (f:File {repository: 'repo'}) DELETE f", CONFLICT),
+        ("MATCH (f:File {path: 'repo/a.py'}) WHERE f.generation IS NULL DELETE f", CONFLICT),
+        ("MATCH (f:File {path: 'repo/a.py'})-->(:Symbol {name: 'f1'}) DETACH DELETE f", CONFLICT),
+        ("UNWIND ['repo/a.py', 'repo/added.py'] AS p MATCH (f:File {path: p}) DELETE f", CONFLICT),
+        ("MATCH (f:File) WHERE f.path = 'repo/a.py' DETACH DELETE f", Keeps("repo/a.py")),
+        ("MATCH (f:File {path: 'repo/a.py'}) DELETE f RETURN count(*)", Keeps("repo/a.py")),
+        ("MATCH (f:File {repository: 'other'}) DELETE f", LoadLast),
+    ] {
+        let steps = [Step::Statement(statement)];
+        assert_outcome(statement, &list_code_setup(), create_load, &steps, expected).await;
+    }
+    let steps = [import(), Step::Statement(by_prefix)];
+    assert_outcome("a kept file", &list_code_setup(), create_load, &steps, CONFLICT).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pruned_file_keeps_its_generation() {
+    let import_file = |generation: i32| {
+        let values = json!({"generation": generation});
+        let guard = json!({"table": "File", "key": {"path": "repo/b.py"}, "less_than": values});
+        LoadRequest {
+            branch: BRANCH.into(),
+            preconditions: vec![parse(guard)],
+            ..create_generation(&["b.py"], generation, json!({"file_values": values}), false)
+        }
+    };
+    for is_job in [false, true] {
+        for (has_guarded_import, file_values, expected_generation) in [
+            (false, json!({"generation": 8}), Some(8)),
+            (true, json!({"generation": 8}), Some(8)),
+            (true, json!({"generation": 2}), Some(7)),
+            (true, json!({}), Some(7)),
+            (false, json!({"team": "new"}), None),
+        ] {
+            let mut setup = list_code_setup();
+            setup.push(Step::Statement("MATCH (f:File) WHERE f.path CONTAINS 'empty' DELETE f"));
+            let harness = create_harness(&setup).await;
+            if has_guarded_import {
+                harness.database.load(import_file(7)).await.unwrap();
+            }
+            let options = json!({"prune": true, "file_values": file_values});
+            let prune = move || create_generation(&["a.py"], 2, options.clone(), is_job);
+            run_steps(&harness, &[create_load_step(prune)]).await;
+
+            let mut rows = Vec::from_iter(harness.dump(BRANCH, None).await.into_values());
+            rows.retain(|row| ["path", "from", "file"].iter().any(|it| row[it] == "repo/b.py"));
+            let describe_row =
+                |row: &Json| json!([row["content_hash"], row["generation"], row["team"]]);
+            let expected =
+                Vec::from_iter(expected_generation.map(|it| json!(["deleted", it, null])));
+            assert_eq!(Vec::from_iter(rows.iter().map(describe_row)), expected, "job: {is_job}");
+            if let Some(generation) = expected_generation {
+                let late_import = harness.database.load(import_file(generation - 1)).await;
+                assert_error(late_import, ErrorCode::Conflict, "not less");
+                harness.database.load(import_file(generation + 1)).await.unwrap();
+            }
+        }
     }
 }

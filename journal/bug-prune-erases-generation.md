@@ -1,0 +1,19 @@
+# `--prune` erased the generation of a file
+
+**Found by** a model tester of known issues.
+
+**How it showed.** An import of generation 6 passed its `less_than` guard, and restored a file that was pruned at generation 8.
+
+**Cause.** Pruning deleted the `File` row, and `less_than` holds for an absent row.
+
+**Fix.** A pruned file that has a generation becomes a deletion marker. A column is a generation if a guard of an import of the repository has named
+it, or if `file_values` gives it a number or a time.
+
+**Alternatives.** A marker for every pruned file would change the results of users without generations. One generation for the whole repository would
+not reach merges, exports or the guards of commits. Neither was built.
+
+**What remains.** A plain `DELETE` deletes the row, as it asks.
+
+**Cost.** One row for each such file. Queries that list files must exclude markers, as they must for single deletions.
+
+**Test.** `a_pruned_file_keeps_its_generation`.

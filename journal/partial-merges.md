@@ -67,5 +67,4 @@ Updating a fork from before those 3,000 merges took 115 ms. The command line too
 
 - The rows of a partial merge stay in the lineage, like those of a full one.
 - `gc` reads the lineages once more for each partially merged table whose source still has versions. That has not been measured.
-- If a table has several bases and their own base is unavailable, no row's value is inferred from their commits, so more rows are refused than in a full merge.
 - The simulator's workload has no partial merges.

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import gzip
+import random
 import re
 import shutil
 import uuid
@@ -464,3 +465,33 @@ async def test_cursor_of_long_key_is_accepted(cluster, path, version_field):
     cursor = require_status(await server.send_request("GET", path, **fields)).body["next_cursor"]
     response = await server.send_request("GET", path, cursor=cursor, **fields)
     check_behavior(response.outcome == "ok", f"a cursor of {len(cursor)} bytes: {response}")
+
+
+async def test_crosswise_partial_merges_stay_within_limit(cluster):
+    """The merges of the last round omit one table, so each other table has its own merge bases."""
+    branches, tables = [f"b{it}" for it in range(6)], [f"T{it}" for it in range(140)]
+    generator, round_count = random.Random(1), 20
+    await cluster.start_emulator()
+    writer = await cluster.start_server()
+    columns = {f"column{index}": "int64" for index in range(8)}
+    await writer.commit_mutations(*(create_table(table, **columns) for table in tables))
+    for branch in branches:
+        await writer.create_branch(branch)
+    for round_index in range(round_count):
+        versions = {}
+        for index, branch in enumerate(branches):
+            row = create_upsert(generator.choice(tables), round_index * len(branches) + index)
+            versions[branch] = await writer.commit_mutations(row, branch=branch)
+        is_partial = round_index == round_count - 1 and not cluster.is_control
+        for branch in branches:
+            source = generator.choice([other for other in branches if other != branch])
+            fields = {"source": source, "source_version": versions[source], "branch": branch}
+            fields |= {"tables": tables[1:] if is_partial else None, "write_id": uuid.uuid4().hex}
+            await writer.require_success("POST", "/v1/merge", **fields)
+    server = await start_limited_server(cluster)
+
+    def send_dry_run(index):
+        fields = {"source": branches[index - 1], "branch": branches[index], "dry_run": True}
+        return server.send_request("POST", "/v1/merge", **fields)
+
+    await check_memory_limit(cluster, server, map_concurrently(send_dry_run, range(6), 6))

@@ -99,7 +99,10 @@ impl Graph<'_> {
         } else if let Some(name) = table.find_reused_name(snapshot, version).await? {
             return Ok(Some(format!("has changed since version {version}: {name} was replaced")));
         }
-        for position in table.list_restored_columns(snapshot, version).await? {
+        let mut positions = table.list_restored_columns(snapshot, version).await?;
+        positions
+            .extend(Box::pin(table.list_unrecorded_restorations(snapshot, key, version)).await?);
+        for position in positions {
             let column = &table.columns[position];
             if self.get_row(table, key).await?.is_some_and(|row| row[position] != column.default) {
                 let name = &column.name;

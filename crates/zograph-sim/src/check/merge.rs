@@ -12,7 +12,7 @@ use super::tables::identity::{
 use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
-/// The name of a column that the merge bases have renamed differently.
+/// The name of a column or index that the merge bases have renamed differently.
 const AMBIGUOUS_NAME: &str = "";
 
 /// A merge base. Several are merged into one, which leaves their conflicts unresolved.
@@ -125,7 +125,13 @@ impl Merged {
             Merger { on_conflict, modified_items, has_unresolved_conflict: false }
                 .merge_schema(table, states.map(|state| Some(&state?.schema)))
         });
-        let schema = self.unite_schemas(table, first, second)?;
+        let mut schema = self.unite_schemas(table, first, second)?;
+        for (id, name) in &mut schema.indexes {
+            let names = states.map(|state| state?.schema.indexes.get(id));
+            if merge_change(names).is_none() && states[1].and(states[2]).is_some() {
+                *name = AMBIGUOUS_NAME.into();
+            }
+        }
         let mut state = TableState { schema, ..unite_identities(states) };
         for key in list_keys(&states[1..]) {
             let [(row, mut ambiguity), (other_row, _)] = [OnConflict::Target, OnConflict::Source]

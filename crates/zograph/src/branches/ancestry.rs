@@ -12,7 +12,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_store::boxed_future;
 
@@ -135,19 +134,6 @@ async fn find_ancestors(states: &[State], keys: &[Bytes]) -> Result<Vec<Option<A
         }
     }
     Ok(ancestors)
-}
-
-/// Lists the updates that add the ancestors of all of `states` to those of all of `others`.
-pub(super) async fn list_missing_ancestors(
-    states: &[State],
-    others: &[State],
-) -> Result<Vec<AncestorUpdate>> {
-    let reads = (0..states.len()).map(|index| AncestryComparison::read(&states[index], others));
-    let comparisons = try_join_all(reads).await?.into_iter();
-    let mut updates = Vec::from_iter(comparisons.flat_map(AncestryComparison::into_updates));
-    updates.sort_by(|a, b| a.incarnation.cmp(&b.incarnation).then(b.ancestor.cmp(&a.ancestor)));
-    updates.dedup_by(|a, b| a.incarnation == b.incarnation);
-    Ok(updates)
 }
 
 impl Database {

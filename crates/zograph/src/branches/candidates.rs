@@ -95,22 +95,23 @@ impl ChangePath {
         self.chains.each_ref().map(|chain| &chain[0])
     }
 
+    pub(super) fn has_table(&self, table: TableId) -> bool {
+        self.tables.as_ref().is_none_or(|tables| tables.contains(&table))
+    }
+
     /// Returns a superset of the keys after `after` at which the ends differ in `table`.
     pub(super) fn scan_candidates(&self, table: TableId, after: Option<&[u8]>) -> KeyScanner {
-        if self.tables.as_ref().is_some_and(|tables| !tables.contains(&table)) {
+        if !self.has_table(table) {
             return KeyScanner::default();
         }
         let range = create_range(after);
         self.scan_by_version(table, &range).unwrap_or_else(|| self.scan_by_layer(table, &range))
     }
 
-    /// Returns whether a commit between the ends may have replaced all rows of `table`, or dropped it.
-    pub(super) fn may_have_replaced_rows(&self, table: TableId) -> bool {
-        self.scan_by_version(table, &KeyRange::all()).is_none()
-    }
-
-    /// Returns `None` if row versions do not reveal every change.
-    fn scan_by_version(&self, table: TableId, range: &KeyRange) -> Option<KeyScanner> {
+    /// Lists states, each with a version, such that the ends differ in `table` only by what those
+    /// have written after that version, and by their [`DIVERGENCE_TREE`] if that version is their
+    /// origin's. Returns `None` if the ends are not connected through states that have the table.
+    pub(super) fn list_segments(&self, table: TableId) -> Option<Vec<(&State, u64)>> {
         let (old, new) = (self.chains[0].last()?, self.chains[1].last()?);
         let [table, new_id] = self.get_ends().map(|state| state.get_stored_id(table));
         let mut schemas = self.chains.iter().flatten().map(State::get_stored_schema);
@@ -118,13 +119,30 @@ impl ChangePath {
         if !has_table || old.get_segment() != new.get_segment() {
             return None;
         }
-        let tree = table.get_tree(Direction::Outgoing);
-        let mut keys = KeyScanner::default();
-        for chain in &self.chains {
-            for state in &chain[..chain.len() - 1] {
-                let origin = state.lineage.origin.as_ref()?;
-                origin.tables.contains(&table).then_some(())?;
-                keys.add_changes(&state.snapshot, tree, range, origin.adopted_version)?;
+        let mut segments = Vec::new();
+        for state in self.chains.iter().flat_map(|chain| &chain[..chain.len() - 1]) {
+            let origin = state.lineage.origin.as_ref().filter(|it| it.tables.contains(&table))?;
+            segments.push((state, origin.adopted_version));
+        }
+        let (older, newer) =
+            if old.revision.version < new.revision.version { (old, new) } else { (new, old) };
+        segments.push((newer, older.revision.version));
+        Some(segments)
+    }
+
+    /// Returns `None` if row versions do not reveal every change.
+    fn scan_by_version(&self, table: TableId, range: &KeyRange) -> Option<KeyScanner> {
+        let (segments, mut keys) = (self.list_segments(table)?, KeyScanner::default());
+        let table = self.get_ends()[0].get_stored_id(table);
+        for (index, (state, version)) in segments.iter().enumerate() {
+            keys.add_changes(
+                &state.snapshot,
+                table.get_tree(Direction::Outgoing),
+                range,
+                *version,
+            )?;
+            // The last segment has no origin between the ends.
+            if index + 1 < segments.len() {
                 let prefix = encode_divergence_key(table, &[]);
                 let start = encode_divergence_key(table, &range.start);
                 let range = KeyRange { start, ..KeyRange::with_prefix(&prefix) };
@@ -132,9 +150,6 @@ impl ChangePath {
                 keys.add_scanner(scanner, prefix.len());
             }
         }
-        let (older, newer) =
-            if old.revision.version < new.revision.version { (old, new) } else { (new, old) };
-        keys.add_changes(&newer.snapshot, tree, range, older.revision.version)?;
         Some(keys)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `lineage`, `ancestry`, `source_commits`, `state` | Ancestry, merge bases and origins |
+//! | `lineage`, `ancestry`, `commit_ranges`, `source_commits`, `state` | Ancestry, merge bases and origins |
 //! | `base_retention` | Which merge bases a collection keeps |
 //! | `adoption`, `lifecycle`, `deletion` | Forks, deletions and restores, which copy no row |
 //! | `expiry` | The owner and age of a branch, and the deletion of idle ones |
@@ -14,6 +14,7 @@ mod ancestry;
 mod api;
 mod base_retention;
 mod candidates;
+mod commit_ranges;
 mod deletion;
 mod diff;
 mod expiry;

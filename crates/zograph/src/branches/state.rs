@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, IdTranslator, Schema, TableId, TableSchema, Translation};
+use zograph_graph::{Direction, IdTranslator, Identity, Schema, TableId, TableSchema, Translation};
 use zograph_store::Task;
 use zograph_table::TreeId;
 
@@ -100,6 +100,12 @@ impl State {
 
     pub(super) fn find_table(&self, id: TableId) -> Option<&TableSchema> {
         self.schema.find_table_by_id(id).map(|table| &**table)
+    }
+
+    /// Returns the first table that has one of `identities`.
+    pub(super) fn find_table_by_identities(&self, identities: &[Identity]) -> Option<&TableSchema> {
+        let mut tables = self.schema.list_tables().iter().map(|table| &**table);
+        tables.find(|table| table.identities.iter().any(|it| identities.contains(it)))
     }
 
     /// Returns the encoded row `key` of the table `id`. A table that does not exist has no rows.

@@ -19,6 +19,7 @@ use zograph_table::{KeyRange, ScanOptions, Scanner};
 
 use super::{
     ancestry::AncestryComparison,
+    commit_ranges::CommitRange,
     decode_stored,
     lineage::{Ancestor, Incarnation, LINEAGE_TREE},
     state::State,
@@ -101,6 +102,12 @@ impl Element {
     fn find_ancestor(&self, table: &[Identity]) -> Option<Ancestor> {
         self.shared.max(self.tables.find_ancestor(table))
     }
+
+    /// Returns whether the identities `table` have one ancestor. They may differ if a merge has made
+    /// two tables one after a partial merge of either.
+    fn has_uniform_ancestor(&self, table: &[Identity]) -> bool {
+        table.chunks(1).all(|identity| self.find_ancestor(identity) == self.find_ancestor(table))
+    }
 }
 
 /// Returns the element that `states` have together in each of `incarnations`.
@@ -124,6 +131,43 @@ async fn read_elements(states: &[State], incarnations: &[Incarnation]) -> Result
         }
     }
     Ok(elements)
+}
+
+/// Returns the identities that the table with one of `identities` has in `state`, or else those.
+fn get_own_identities(state: &State, identities: &[Identity]) -> Vec<Identity> {
+    state.find_table_by_identities(identities).map_or(identities, |it| &it.identities).to_vec()
+}
+
+/// Returns the latest version of `incarnation` that both `elements` have in `table` but not in all
+/// tables, and the identities of the table in that version.
+async fn find_table_candidate(
+    database: &Database,
+    incarnation: &Incarnation,
+    elements @ [source, target]: [&Element; 2],
+    table: &[Identity],
+) -> Result<Option<(Ancestor, Vec<Identity>)>> {
+    let find_common = |identities: &[Identity]| {
+        let common = source.find_ancestor(identities).min(target.find_ancestor(identities));
+        common.filter(|_| common > source.shared.min(target.shared))
+    };
+    let (mut common, mut identities) = (find_common(table), table.to_vec());
+    // A version that was merged for one identity can have the table under another, whose rows that
+    // merge did not take.
+    while let Some(Ancestor { version, .. }) = common
+        && !elements.iter().all(|element| element.has_uniform_ancestor(&identities))
+    {
+        let revision = Revision { branch: incarnation.branch.clone(), version };
+        match database.open_merge_base(&revision).await {
+            Ok(state) => identities = get_own_identities(&state, table),
+            Err(error) if error.code == ErrorCode::VersionExpired => break,
+            Err(error) => return Err(error),
+        }
+        if find_common(&identities) >= common {
+            break;
+        }
+        common = find_common(&identities);
+    }
+    Ok(common.map(|ancestor| (ancestor, identities)))
 }
 
 /// Compares the ancestors of the tables of a *source* state with those of some *target* states.
@@ -220,6 +264,20 @@ impl TableAncestry {
         left.eq(right)
     }
 
+    /// Lists the commits that only the source has in `table`, or returns `None` if its identities have
+    /// different ancestors.
+    pub(super) fn list_missing_commits(&self, table: &[Identity]) -> Option<Vec<CommitRange>> {
+        let mut ranges = Vec::new();
+        for (incarnation, (source, target)) in self.list_elements() {
+            (source.has_uniform_ancestor(table) && target.has_uniform_ancestor(table))
+                .then_some(())?;
+            let known = target.find_ancestor(table);
+            let ancestor = source.find_ancestor(table).filter(|it| Some(*it) > known);
+            ranges.extend(ancestor.map(|it| CommitRange::new(incarnation, known, it)));
+        }
+        Some(ranges)
+    }
+
     /// Returns the merge bases of `table`, or `None` if they are `shared_bases`, those of the whole states.
     #[boxed_future]
     pub(super) async fn find_table_bases(
@@ -230,17 +288,19 @@ impl TableAncestry {
     ) -> Result<Option<Vec<State>>> {
         let mut candidates = Vec::new();
         for (incarnation, (source, target)) in self.list_elements() {
-            let common = source.find_ancestor(table).min(target.find_ancestor(table));
-            let added = common.filter(|_| common > source.shared.min(target.shared));
-            candidates.extend(added.map(|ancestor| (incarnation.clone(), ancestor)));
+            let candidate =
+                find_table_candidate(database, incarnation, [source, target], table).await?;
+            candidates.extend(candidate.map(|it| ((incarnation.clone(), it.0), it.1)));
         }
         if candidates.is_empty() {
             return Ok(None);
         }
         // In this order, most ancestors of a base are excluded before they would be opened.
-        candidates.sort_by_key(|(_, ancestor)| std::cmp::Reverse(ancestor.commit_count));
-        let (incarnations, ancestors): (Vec<_>, Vec<_>) =
-            shared_bases.iter().map(State::to_ancestor).chain(candidates).unzip();
+        candidates.sort_by_key(|((_, ancestor), _)| std::cmp::Reverse(ancestor.commit_count));
+        let shared =
+            shared_bases.iter().map(|it| (it.to_ancestor(), get_own_identities(it, table)));
+        let ((incarnations, ancestors), identities): ((Vec<_>, Vec<_>), Vec<_>) =
+            shared.chain(candidates).unzip();
         let (mut opened, mut excluded_indexes) = (BTreeMap::new(), BTreeSet::new());
         for (index, Incarnation { branch, .. }) in incarnations.iter().enumerate() {
             let revision = Revision { branch: branch.clone(), version: ancestors[index].version };
@@ -254,7 +314,8 @@ impl TableAncestry {
                     let elements = read_elements(slice::from_ref(state), &incarnations).await?;
                     excluded_indexes.extend((0..elements.len()).filter(|&other| {
                         other != index
-                            && elements[other].find_ancestor(table) >= Some(ancestors[other])
+                            && elements[other].find_ancestor(&identities[other])
+                                >= Some(ancestors[other])
                     }));
                 }
                 // A later candidate may descend from this one.
@@ -269,11 +330,11 @@ impl TableAncestry {
     }
 
     /// Returns what a merge of the source changes in the only target. `selection` has the identities of
-    /// each table of a partial merge.
+    /// the tables of a partial merge.
     pub(super) fn into_update(
         self,
         target: &State,
-        selection: Option<&[Vec<Identity>]>,
+        selection: Option<&[Identity]>,
     ) -> TableAncestryUpdate {
         let [is_in_source, is_in_target] = self.has_partial_merges;
         let mut update = TableAncestryUpdate::default();
@@ -284,9 +345,9 @@ impl TableAncestry {
         for (incarnation, (source, known)) in self.list_elements() {
             let mut tables = known.tables.clone();
             let mut offered = Vec::new();
-            for table in selection.into_iter().flatten() {
-                let ancestor = source.find_ancestor(table);
-                offered.extend(table.iter().filter_map(|&identity| Some((identity, ancestor?))));
+            for identity in selection.into_iter().flatten() {
+                let ancestor = source.find_ancestor(slice::from_ref(identity));
+                offered.extend(ancestor.map(|ancestor| (*identity, ancestor)));
             }
             if selection.is_none() {
                 offered.extend(source.tables.0.clone());
@@ -332,6 +393,10 @@ impl TableAncestryUpdate {
     /// Returns whether the source becomes an ancestor of selected tables.
     pub(super) fn adds_source(&self) -> bool {
         self.partial_merge.is_some()
+    }
+
+    pub(super) fn list_expected_keys(&self) -> impl Iterator<Item = Bytes> {
+        self.expected_rows.iter().map(|row| row.0.clone())
     }
 
     /// Returns whether another merge may have changed the merge base of a table.

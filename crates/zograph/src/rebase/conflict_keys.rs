@@ -203,6 +203,16 @@ impl ConflictKeyBuilder {
         }
     }
 
+    /// Adds the writes of exactly `keys`.
+    pub(crate) fn add_exact_keys(&mut self, tree: TreeId, keys: BTreeSet<Bytes>) {
+        let to_bounds = |key: Bytes| (key.clone(), Some([&key[..], &[0]].concat().into()));
+        self.add_rule(
+            tree,
+            WriteKind::Any,
+            KeyRule::Ranges(keys.into_iter().map(to_bounds).collect()),
+        );
+    }
+
     pub(crate) fn add_whole_tree(&mut self, tree: TreeId) {
         self.add_rule(tree, WriteKind::Any, KeyRule::All);
     }
@@ -284,6 +294,40 @@ impl ConflictKeyBuilder {
         nodes: TableId,
         runs: &[Run],
     ) {
+        if self.add_reference_rules(schema, nodes) {
+            let set = KeySet::Deleted(nodes);
+            self.add_extractor(set, runs, move |key, value| {
+                value.is_none().then(|| set.hash_member(hash_key(key)))
+            });
+        }
+    }
+
+    /// Adds the writes that would leave a reference dangling if `rows` of `table` are committed. Each has
+    /// its key, and its value unless it is deleted.
+    pub(crate) fn add_dangling_references<'a>(
+        &mut self,
+        schema: &Schema,
+        table: &TableSchema,
+        rows: impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)>,
+    ) {
+        let (references, mut deleted_hashes) = (list_references(table), Vec::new());
+        for (key, value) in rows {
+            deleted_hashes.extend(value.is_none().then(|| hash_key(key)));
+            for &(part, nodes) in references.iter().filter(|_| value.is_some()) {
+                let set = KeySet::Referenced(nodes);
+                let rule = KeyRule::Member(KeyPart::Key, set);
+                self.add_rule(nodes.get_tree(Direction::Outgoing), WriteKind::Deletion, rule);
+                // A row that does not decode fails its commit.
+                self.add_key_hashes(set, part.hash_part(table, key, value).ok().flatten());
+            }
+        }
+        if !deleted_hashes.is_empty() && self.add_reference_rules(schema, table.id) {
+            self.add_key_hashes(KeySet::Deleted(table.id), deleted_hashes);
+        }
+    }
+
+    /// Adds the writes that refer to the deleted rows of `nodes`. Returns whether any table can.
+    fn add_reference_rules(&mut self, schema: &Schema, nodes: TableId) -> bool {
         let (set, mut has_references) = (KeySet::Deleted(nodes), false);
         for table in schema.list_tables() {
             for (part, _) in list_references(table).into_iter().filter(|(_, id)| *id == nodes) {
@@ -295,11 +339,7 @@ impl ConflictKeyBuilder {
                 }
             }
         }
-        if has_references {
-            self.add_extractor(set, runs, move |key, value| {
-                value.is_none().then(|| set.hash_member(hash_key(key)))
-            });
-        }
+        has_references
     }
 
     /// Reading the runs pays only beside concurrent commits. Until a tree with a rule has changed

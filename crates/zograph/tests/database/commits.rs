@@ -284,3 +284,21 @@ async fn racing_creators_agree_on_main() {
         assert_eq!(log.commits.iter().map(|commit| commit.version).collect::<Vec<_>>(), [1]);
     }
 }
+
+/// The column has a value in a row that is older than the release of its name, like a restored one.
+#[tokio::test(start_paused = true)]
+async fn unchanged_since_holds_for_a_column_that_was_renamed_back_earlier() {
+    let harness = Harness::create(1).await;
+    let mut version = harness.commit("main", json!([upsert_file("a", 1)])).await;
+    for [column, new_name] in [["size", "length"], ["length", "size"]] {
+        let rename =
+            json!({"op": "rename_column", "table": "File", "column": column, "new_name": new_name});
+        version = harness.commit("main", json!([rename])).await;
+    }
+    harness
+        .commit("main", json!([{"op": "drop_column", "table": "File", "column": "owner"}]))
+        .await;
+    let guard = json!({"table": "File", "key": {"path": "a"}, "unchanged_since": version});
+    let request = parse(json!({"preconditions": [guard], "mutations": []}));
+    harness.database.commit(request).await.unwrap();
+}

@@ -15,6 +15,7 @@ mod large_merges;
 mod large_rows;
 mod load;
 mod maintenance;
+mod merge_bases;
 mod merge_conflicts;
 mod merge_invariants;
 mod merges;

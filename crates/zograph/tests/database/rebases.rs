@@ -16,6 +16,7 @@ use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
 use zograph_commit::{Counter, Evaluator, Node, Transaction};
 
+use crate::delayed_store::create_delayed_store;
 use crate::harness::*;
 use crate::load::fixture::create_request;
 use crate::load::scip::{create_document, create_import, create_reference, enlarge_index};
@@ -314,4 +315,51 @@ async fn a_row_that_a_load_removes_during_an_update_has_changed_for_guards() {
     let guard = json!({"table": "Item", "key": {"id": 1}, "unchanged_since": version});
     let request = parse(json!({"preconditions": [guard], "mutations": []}));
     assert_error(harness.database.commit(request).await, zograph::ErrorCode::Conflict, "changed");
+}
+
+/// Returns a database with the files `gone` and `kept`, whose store has latency.
+async fn create_slow_database() -> Harness {
+    let harness = Harness::create_in(create_delayed_store(1)).await;
+    harness.commit("main", json!([upsert_file("gone", 1), upsert_file("kept", 1)])).await;
+    harness
+}
+
+/// Runs `work` beside two clients that each call `write` without a pause.
+async fn run_beside_clients<T>(work: impl Future<Output = T>, write: impl AsyncFn(u64)) -> T {
+    let run_client = async |first_index| {
+        for index in (first_index..).step_by(2) {
+            write(index).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        output = Box::pin(work) => output,
+        _ = futures::future::join(run_client(0), run_client(1)) => unreachable!(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_merge_lands_beside_schema_changes_and_rows_that_would_dangle() {
+    for kind in ["schema change", "new edge", "deleted endpoint"] {
+        let harness = create_slow_database().await;
+        harness.commit("main", upsert_files("f", 2_000, 1)).await;
+        harness.fork("work", "main").await;
+        let imports = (0..2_000).map(|index| upsert_import("kept", &format!("f{index:06}")));
+        let mutations = imports.filter(|_| kind == "deleted endpoint").chain([delete_file("gone")]);
+        harness.commit("work", mutations.collect()).await;
+        let write = async |index| {
+            let (path, column) = (format!("f{index:06}"), format!("column{index}"));
+            let mutation = match kind {
+                "new edge" => upsert_import(&path, "gone"),
+                "deleted endpoint" => delete_file(&path),
+                _ => {
+                    json!({"op": "add_column", "table": "Imports", "column": {"name": column, "type": "int64", "nullable": true}})
+                }
+            };
+            // An edge is refused once the merge has deleted its node.
+            _ = harness.try_commit("main", json!([mutation])).await;
+        };
+        let outcome = run_beside_clients(harness.merge("work", "main", "source"), write).await;
+        assert!(outcome.is_ok(), "beside a {kind}: {outcome:?}");
+    }
 }

@@ -285,8 +285,9 @@ async fn add_table_ancestors(
         let schema = Schema::read_snapshot(snapshot).await?;
         for identity in identities {
             let table = schema.list_tables().iter().find(|it| it.identities.contains(&identity));
-            let identities = table.map_or(vec![identity], |table| table.identities.clone());
-            result.partially_merged_tables.insert(identities);
+            // The bases of a table that was two tables can be those of either.
+            let unified = table.map(|table| table.identities.clone());
+            result.partially_merged_tables.extend(unified.into_iter().chain([vec![identity]]));
         }
     }
     Ok(())

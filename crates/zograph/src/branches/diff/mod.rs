@@ -220,7 +220,7 @@ impl Database {
             let mut sides = [old.clone(), new.clone()];
             sides.sort_by_key(|state| state.to_ancestor().1.commit_count);
             let common = AncestryComparison::read(&sides[0], &sides[1..]).await?.common;
-            let opened = self.open_base(&sides[0], &sides[1..], common, translator).await?;
+            let opened = self.open_base(sides.each_ref(), common, translator).await?;
             base = opened.map(|opened| opened.resolve_conflicts(&new, old.clone()));
         }
         let old = base.as_ref().map_or(&old as &dyn OldState, |base| base);

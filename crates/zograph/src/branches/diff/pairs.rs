@@ -3,10 +3,7 @@
 //! A reader of a diff sees names, not IDs. So whatever has taken over a name is compared with the
 //! previous owner of that name, and applying the diff by name gives the new state.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,6 +20,11 @@ use crate::{
 #[async_trait]
 pub(in crate::branches) trait OldState: Sync {
     fn get_schema(&self) -> &Arc<Schema>;
+
+    /// Returns the schema with every table to which one of its tables refers.
+    fn get_complete_schema(&self) -> &Schema {
+        self.get_schema()
+    }
 
     /// Lists the versions of which this state consists. It has every row that is equal in all.
     fn list_states(&self) -> Vec<&State>;
@@ -64,10 +66,8 @@ impl<'a> StatePair<'a> {
             .filter_map(|table| unpaired.remove_entry(&table.id))
             .collect();
         let (mut unpaired, mut sides) = (Vec::from_iter(unpaired.into_values()), Vec::new());
-        let mut reused_names = BTreeSet::new();
         while let Some(old) = unpaired.pop() {
-            // The merge of several merge bases can have one name twice.
-            let new = new_schema.find_table(&old.name).filter(|_| reused_names.insert(&old.name));
+            let new = new_schema.find_table(&old.name);
             unpaired.extend(new.and_then(|new| predecessors.remove(&new.id)));
             match new.filter(|new| has_equal_key_types(old, new)) {
                 Some(new) => drop(predecessors.insert(new.id, old)),
@@ -288,7 +288,7 @@ impl<'a> TablePair<'a> {
         let describe = |schema: &Schema, table: Option<&TableSchema>| {
             table.map(|table| schema.describe_table(table)).transpose()
         };
-        let before = describe(self.states.old.get_schema(), self.sides[0])?;
+        let before = describe(self.states.old.get_complete_schema(), self.sides[0])?;
         let after = describe(&self.states.new.schema, self.sides[1])?;
         let find_rename = |(column, position): (&ColumnSchema, &Option<usize>)| {
             let old_name = &self.sides[0]?.columns[(*position)?].name;

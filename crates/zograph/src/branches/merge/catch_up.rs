@@ -12,7 +12,7 @@ use super::{
     apply::{MergePlan, create_changed_table_error, create_stale_plan_error},
     changes::{Change, KeptSide, SideChanges, TablePlan},
     conflicts::{Conflicts, has_conflict_list},
-    decisions::RowId,
+    decisions::{RowId, Winner},
     units::UnitChanges,
 };
 use crate::CommitKind;
@@ -42,7 +42,7 @@ impl RebasePolicy for MergeRebase<'_> {
     fn add_conflict_keys(&self, _schema: &Schema, keys: &mut ConflictKeyBuilder) {
         // An adopting plan is stale after any commit.
         if self.side.kept_side == KeptSide::Target {
-            keys.add_whole_tree(LINEAGE_TREE);
+            self.plan.add_target_keys(keys);
             self.plan.add_row_keys(keys);
             self.plan.add_unit_keys(keys);
             self.plan.add_drop_keys(keys);
@@ -67,13 +67,25 @@ impl RebasePolicy for MergeRebase<'_> {
 }
 
 impl MergePlan {
-    /// Adds the writes of the merged rows, and those that can break a constraint together with the
-    /// job's runs. The committer checks the constraints of all other changes itself.
+    /// Adds the writes of the schema and the ancestors that [`Self::check_target`] compares.
+    fn add_target_keys(&self, keys: &mut ConflictKeyBuilder) {
+        keys.add_exact_keys(Schema::ROW_KEY.0, [Schema::ROW_KEY.1].into());
+        let ancestors = self.ancestor_updates.iter().map(|it| it.incarnation.encode_key());
+        let lineage_keys = ancestors.chain(self.table_ancestry.list_expected_keys());
+        keys.add_exact_keys(LINEAGE_TREE, lineage_keys.collect());
+    }
+
+    /// Adds the writes of the merged rows, and those that can break a constraint together with them.
     fn add_row_keys(&self, keys: &mut ConflictKeyBuilder) {
         for plan in &self.tables {
             let (table, set) = (&plan.merger.result, KeySet::Written(plan.get_table().id));
             keys.add_members(table, WriteKind::Any, KeyPart::Key, set);
             keys.add_key_hashes(set, plan.changes.keys().map(|key| hash_key(key)));
+            let rows = plan.changes.iter().map(|(key, change)| {
+                let value = change.value.as_deref();
+                (&key[..], value.filter(|_| change.winner != Some(Winner::Neither)))
+            });
+            keys.add_dangling_references(&self.schema, table, rows);
             if plan.is_rewrite {
                 keys.add_whole_tree(table.get_primary_tree());
             }

@@ -112,8 +112,7 @@ async fn find_modified_row(
 ) -> Result<Option<ModifiedRow>> {
     let base_table = base.get_schema().get_table_by_id(id)?;
     let table = side.get_schema().get_table_by_id(id)?;
-    let tables = Sides { base: None, source: None, target: None };
-    let merger = RowMerger { tables, result: Arc::clone(table) };
+    let merger = RowMerger::for_table(table);
     let mut paths = Vec::new();
     for state in side.list_states() {
         paths.extend(find_change_paths(database, base, state).await?);

@@ -19,8 +19,6 @@ const SPLIT_CONFLICT: &str =
     "is one object on one side, which has merged it with another, and two on the other; drop one";
 const SHARED_ID_CONFLICT: &str = "has another name on the other side, and an ID of format 1 that does \
     not tell whether both are one object; give them one name, or drop one";
-const REUSED_ID_CONFLICT: &str = "has another name on the other side, and an ID of format 1 that one \
-    side may have reused after a drop; give them one name, or drop one";
 
 /// Returns whether the only evidence that two objects are one is an equal hash of their first names.
 fn share_only_name_hashes(source: &[Identity], target: &[Identity]) -> bool {
@@ -140,40 +138,7 @@ impl MergeStates {
             conflicts.report(|| subject.describe_without_values(SPLIT_CONFLICT));
         }
         report_shared_ids(self.get_schemas(), conflicts);
-        for (base, [source, target]) in list_differing_tables(self.get_schemas()) {
-            if let Some(base) = base
-                && source.name != target.name
-                && self.may_have_reused_id(database, [source, target]).await?
-            {
-                let names = Sides { base: &base.name, source: &source.name, target: &target.name };
-                let subject = Subject::from_table(&target.name);
-                conflicts.report(|| subject.describe(names, REUSED_ID_CONFLICT));
-            }
-        }
+        self.report_reused_ids(database, conflicts).await?;
         conflicts.check()
-    }
-
-    /// Format 1 gave the ID of a dropped table to the next one that was created under the same first
-    /// name. Returns whether one side may have done that while the other changed the table.
-    async fn may_have_reused_id(
-        &self,
-        database: &Database,
-        tables: [&TableSchema; 2],
-    ) -> Result<bool> {
-        // A rename in a later format adds a generated identity.
-        if !tables.iter().flat_map(|table| &table.identities).all(|it| it.is_name_hash()) {
-            return Ok(false);
-        }
-        let (mut is_replaced, mut is_changed) = ([false; 2], [false; 2]);
-        for (index, side) in [&self.source, &self.target].into_iter().enumerate() {
-            let table = tables[index];
-            for base in self.base.list_states() {
-                let path = database.find_change_path(base, side).await?;
-                is_replaced[index] |= path.may_have_replaced_rows(table.id);
-                is_changed[index] |= base.find_table(table.id) != Some(table)
-                    || path.scan_candidates(table.id, None).read_page(1).await?.is_some();
-            }
-        }
-        Ok(is_replaced[0] && is_changed[1] || is_replaced[1] && is_changed[0])
     }
 }

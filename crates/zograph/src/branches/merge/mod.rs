@@ -17,6 +17,8 @@ mod planning;
 mod policy;
 mod references;
 mod relationship_types;
+mod restricted;
+mod reused_ids;
 mod rows;
 mod run_buffer;
 mod run_check;

@@ -19,7 +19,7 @@ use super::{
     visibility::MergedBranches,
 };
 use crate::{
-    CommitKind, Database, MAIN_BRANCH,
+    CommitKind, Database, MAIN_BRANCH, RowRights,
     branches::{
         PAGE_KEY_COUNT,
         adoption::{Adoption, FORK_ROW_KEYS},
@@ -58,10 +58,7 @@ impl Merge {
             self.page.commits.check(&commits.each_ref().map(|it| (&it.0, it.1))).await?;
         }
         let (mut opened_states, mut plan) = self.start_plan(self.get_source_version()).await?;
-        // A dry run also serves a caller that may only read the branch.
-        let rights = database
-            .find_row_rights(&self.options.branch)
-            .filter(|rights| !self.is_dry_run || !rights.table_patterns.is_empty());
+        let rights = self.find_row_rights();
         // An adoption replaces every table, which row rights never allow.
         let may_adopt = may_adopt && rights.is_none();
         let mut is_adopting = may_adopt && self.should_adopt(&opened_states, &plan).await?;
@@ -242,7 +239,7 @@ impl Merge {
         translator: &mut IdTranslator,
     ) -> Result<Base> {
         let others = slice::from_ref(target);
-        let base = self.database.open_base(source, others, common.clone(), translator).await;
+        let base = self.database.open_base([source, target], common.clone(), translator).await;
         let is_unavailable = match &base {
             Ok(base) => base.as_ref().is_some_and(|base| !base.is_complete()),
             Err(error) => error.code == ErrorCode::VersionExpired,
@@ -283,13 +280,15 @@ impl Merge {
                 let revision = source.revision.clone();
                 let mut states = MergeStates { base, source, target };
                 states.unify_added_objects(translator);
-                let selection = tables.as_ref().map(|it| states.select_tables(it)).transpose()?;
-                let targets = slice::from_ref(&states.target);
-                let ancestry =
-                    TableAncestry::read(&states.source, targets, tables.is_some()).await?;
+                let mut ids = tables.as_ref().map(|it| states.select_tables(it)).transpose()?;
+                if let Some(rights) = self.find_row_rights() {
+                    ids = states.restrict_recorded_tables(database, &rights, &updates, ids).await?;
+                }
+                let selection = ids.map(|ids| states.list_merged_identities(&ids));
+                let (targets, is_partial) = (slice::from_ref(&states.target), selection.is_some());
+                let ancestry = TableAncestry::read(&states.source, targets, is_partial).await?;
                 table_ancestry = ancestry.into_update(&states.target, selection.as_deref());
-                let kind =
-                    if tables.is_some() { CommitKind::PartialMerge } else { CommitKind::Merge };
+                let kind = if is_partial { CommitKind::PartialMerge } else { CommitKind::Merge };
                 (states, kind, revision, updates)
             }
             MergeSource::Revert(version) => {
@@ -338,6 +337,12 @@ impl Merge {
             outcome: MergeOutcome::default(),
         };
         Ok((states, plan))
+    }
+
+    /// A dry run also serves a caller that may only read the branch.
+    fn find_row_rights(&self) -> Option<RowRights> {
+        let rights = self.database.find_row_rights(&self.options.branch);
+        rights.filter(|rights| !self.is_dry_run || !rights.table_patterns.is_empty())
     }
 
     /// Returns the version of the source that the request or its cursor names.

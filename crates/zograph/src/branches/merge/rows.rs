@@ -24,7 +24,7 @@ pub(super) enum BaseValue {
     /// Several merge bases conflict on the row.
     Ambiguous {
         value: Bytes,
-        /// The columns whose values in `value` mean nothing: both sides count as having changed them.
+        /// The columns that have no value: both sides count as having changed them.
         columns: Vec<ColumnId>,
         /// One merge base has deleted the row, so keeping it and deleting it are both changes.
         may_be_absent: bool,
@@ -35,6 +35,28 @@ pub(super) enum BaseValue {
 }
 
 impl BaseValue {
+    /// Encodes `row` of `table`, with null in its ambiguous `columns`.
+    pub(super) fn from_row(
+        table: &TableSchema,
+        mut row: Row,
+        columns: Vec<ColumnId>,
+        may_be_absent: bool,
+    ) -> Self {
+        let indexes = columns.iter().filter_map(|id| table.find_column_by_id(*id));
+        indexes.for_each(|index| row[index] = Value::default());
+        let value = table.encode_unlimited_value(&row);
+        match may_be_absent || !columns.is_empty() {
+            true => Self::Ambiguous { value, columns, may_be_absent },
+            false => Self::Known(Some(value)),
+        }
+    }
+
+    /// Returns a row of `table` whose existence and values are all ambiguous.
+    pub(super) fn create_ambiguous(table: &TableSchema) -> Self {
+        let columns = table.get_value_columns().iter().map(|column| column.id).collect();
+        Self::from_row(table, vec![Value::default(); table.columns.len()], columns, true)
+    }
+
     /// Returns the encoded row, ambiguous properties included.
     pub(super) fn get_value(&self) -> Option<&[u8]> {
         match self {
@@ -101,7 +123,7 @@ pub(super) struct RowState {
     pub(super) exists: Sides<bool>,
     /// The keys of its owners.
     pub(super) owners: Sides<Option<Bytes>>,
-    /// If the merge base is unavailable, the owners that the row may have there.
+    /// If the merge base is unavailable or `has_ambiguous_owner`, the owners that the row may have there.
     pub(super) possible_owners: Vec<Bytes>,
     /// Whether the source, and the target, differs from the base.
     pub(super) is_changed: [bool; 2],
@@ -110,6 +132,8 @@ pub(super) struct RowState {
     pub(super) has_conflict: bool,
     /// The merge base is unavailable, so `is_changed` is a guess.
     pub(super) is_base_unknown: bool,
+    /// The merge bases conflict on its owner.
+    pub(super) has_ambiguous_owner: bool,
 }
 
 impl RowState {
@@ -121,6 +145,11 @@ impl RowState {
 }
 
 impl RowMerger {
+    /// Returns a merger that only converts rows to `table`.
+    pub(super) fn for_table(table: &Arc<TableSchema>) -> Self {
+        Self { tables: Sides { base: None, source: None, target: None }, result: Arc::clone(table) }
+    }
+
     fn project(
         &self,
         table: Option<&TableSchema>,
@@ -296,6 +325,7 @@ impl RowMerger {
         let exists = rows.as_ref().map(Option::is_some);
         let rows = rows.map(|row| row.map(|row| self.truncate_row(row)));
         let possible_owners = Vec::new();
+        let has_ambiguous_owner = self.result.owner.is_some_and(|it| base.is_ambiguous(it.column));
         Ok(RowState {
             rows,
             exists,
@@ -305,6 +335,7 @@ impl RowMerger {
             differs,
             has_conflict,
             is_base_unknown,
+            has_ambiguous_owner,
         })
     }
 
@@ -382,13 +413,45 @@ impl RowMerger {
                 rows.source.or(rows.target)
             }
         };
-        Ok(match row.map(|row| self.result.encode_unlimited_value(&row)) {
-            Some(value) if may_be_absent || !columns.is_empty() => match base {
-                BaseValue::Unknown => BaseValue::Unknown,
-                _ => BaseValue::Ambiguous { value, columns, may_be_absent },
-            },
-            value => BaseValue::Known(value),
+        let Some(row) = row else { return Ok(BaseValue::Known(None)) };
+        Ok(match BaseValue::from_row(&self.result, row, columns, may_be_absent) {
+            BaseValue::Ambiguous { .. } if *base == BaseValue::Unknown => BaseValue::Unknown,
+            value => value,
         })
+    }
+
+    /// Returns the row `key` that is ambiguous wherever one of `bases` is, or two of them differ. Each
+    /// comes with its definition of the table.
+    pub(super) fn unite_bases(
+        &self,
+        key: &[u8],
+        bases: &[(&Arc<TableSchema>, BaseValue)],
+    ) -> Result<BaseValue> {
+        let mut rows = Vec::new();
+        for (table, base) in bases {
+            if *base == BaseValue::Unknown {
+                return Ok(BaseValue::Unknown);
+            }
+            rows.extend(self.project(Some(table), key, base.get_value())?);
+        }
+        if rows.is_empty() {
+            return Ok(BaseValue::Known(None));
+        } else if rows.len() < bases.len() {
+            return Ok(BaseValue::create_ambiguous(&self.result));
+        }
+        let (mut row, mut columns) = (Vec::new(), Vec::new());
+        for (index, column) in self.result.columns.iter().enumerate() {
+            let mut values = rows.iter().filter_map(|row| row[index].as_ref());
+            let first = values.next();
+            if values.any(|value| Some(value) != first)
+                || bases.iter().any(|(_, base)| base.is_ambiguous(column.id))
+            {
+                columns.push(column.id);
+            }
+            row.push(first.cloned());
+        }
+        let may_be_absent = bases.iter().any(|(_, base)| base.may_be_absent());
+        Ok(BaseValue::from_row(&self.result, self.complete(row), columns, may_be_absent))
     }
 
     /// Returns the row of `base`, with the state of `target` wherever that is ambiguous or unknown.
@@ -400,7 +463,7 @@ impl RowMerger {
     ) -> Result<Option<Row>> {
         let base_row = self.convert_row(self.tables.base.as_deref(), key, base.get_value())?;
         let Some(target) = self.project(self.tables.target.as_deref(), key, target)? else {
-            return Ok(base_row.filter(|_| !base.may_be_absent()));
+            return Ok(base_row.filter(|_| matches!(base, BaseValue::Known(_))));
         };
         let Some(mut row) = base_row else { return Ok(Some(self.complete(target))) };
         for ((column, value), target_value) in self.result.columns.iter().zip(&mut row).zip(target)

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::{Identity, TableId, TableSchema, limits::MAX_TABLE_COUNT};
 
-use super::{base::list_table_identities, changes::MergeStates};
+use super::changes::MergeStates;
 
 /// Each side can have that many tables.
 const MAX_NAME_COUNT: usize = 2 * MAX_TABLE_COUNT;
@@ -26,28 +26,39 @@ pub(super) fn parse_table_names(names: Vec<String>) -> Result<BTreeSet<String>> 
 }
 
 impl MergeStates {
-    /// Restricts the merge to the tables `names`, and returns the identities of each selected table.
-    pub(super) fn select_tables(&mut self, names: &BTreeSet<String>) -> Result<Vec<Vec<Identity>>> {
+    /// Restricts the merge to the tables `names`, and returns their IDs.
+    pub(super) fn select_tables(&mut self, names: &BTreeSet<String>) -> Result<BTreeSet<TableId>> {
         let ids = self.find_selected_ids(names)?;
         for table in ids.iter().filter_map(|id| self.source.find_table(*id)) {
             self.check_referenced_tables(table, &ids)?;
         }
-        let mut identities = list_table_identities([&self.source, &self.target]);
-        identities.retain(|id, _| ids.contains(id));
         self.base = self.base.select_tables(&ids, &self.target);
-        self.source.replace_omitted_tables(ids, self.target.clone());
-        Ok(identities.into_values().collect())
+        self.source.replace_omitted_tables(ids.clone(), self.target.clone());
+        Ok(ids)
     }
 
-    /// A name selects its table on either side. The endpoint pairs of a relationship type share their
-    /// name and columns, so one of them selects all.
+    /// Lists the identities of the tables `ids` that the source has or has dropped. It is no ancestor
+    /// of a table that only the target has ever had.
+    pub(super) fn list_merged_identities(&self, ids: &BTreeSet<TableId>) -> Vec<Identity> {
+        let tables = self.source.schema.list_tables().iter();
+        let tables = tables.chain(self.base.get_schema().list_tables());
+        tables.filter(|it| ids.contains(&it.id)).flat_map(|it| it.identities.clone()).collect()
+    }
+
+    /// A name selects its table on either side, and a table of that name that both have dropped. The
+    /// endpoint pairs of a relationship type share their name and columns, so one of them selects all.
     fn find_selected_ids(&self, names: &BTreeSet<String>) -> Result<BTreeSet<TableId>> {
-        let tables = [self.source.schema.list_tables(), self.target.schema.list_tables()].concat();
+        let mut tables =
+            [self.source.schema.list_tables(), self.target.schema.list_tables()].concat();
+        let (existing_count, existing_ids) =
+            (tables.len(), BTreeSet::from_iter(tables.iter().map(|table| table.id)));
+        let base_tables = self.base.get_schema().list_tables().iter();
+        tables.extend(base_tables.filter(|table| !existing_ids.contains(&table.id)).cloned());
         let mut ids = BTreeSet::new();
         for name in names {
             let has_name =
                 |it: &TableSchema| it.name == *name || it.find_relationship_type() == Some(name);
-            if !tables.iter().any(|table| has_name(table)) {
+            if !tables[..existing_count].iter().any(|table| has_name(table)) {
                 self.source.schema.get_table(name)?;
             }
             ids.extend(tables.iter().filter(|table| has_name(table)).map(|table| table.id));

@@ -57,6 +57,8 @@ pub(super) struct UnitChanges {
     has_added: [bool; 2],
     /// The side may have changed a row of this owner whose merge base is unavailable.
     has_unknown_row: [bool; 2],
+    /// The owner is a possible one of some row. A job does not store such units.
+    is_possible_owner: bool,
 }
 
 /// The hashes of the keys on which a plan depends, by table: owners with their units, single rows,
@@ -165,13 +167,15 @@ impl UnitHashes {
 
 impl UnitChanges {
     pub(super) fn add_row(&mut self, row: &RowState, owner: &Bytes, is_on_both_sides: bool) {
-        let is_owned = row.owners.as_ref().map(|other| other.as_ref() == Some(owner));
+        let mut is_owned = row.owners.as_ref().map(|other| other.as_ref() == Some(owner));
+        let is_possible_owner = row.possible_owners.contains(owner);
+        is_owned.base |= is_possible_owner;
+        self.is_possible_owner |= is_possible_owner;
         let flags = if is_on_both_sides { &mut self.has_changed } else { &mut self.has_added };
         for (side, is_owned_here) in [is_owned.source, is_owned.target].into_iter().enumerate() {
             flags[side] |=
                 row.is_changed[side] && !row.is_base_unknown && (is_owned_here || is_owned.base);
-            self.has_unknown_row[side] |= row.is_base_unknown
-                && (is_owned_here || is_owned.base || row.possible_owners.contains(owner));
+            self.has_unknown_row[side] |= row.is_base_unknown && (is_owned_here || is_owned.base);
         }
         self.has_differences |=
             is_on_both_sides && row.differs && (is_owned.source || is_owned.target);
@@ -452,13 +456,12 @@ impl SideChanges<'_> {
                     for ((key, unit), owner) in units.iter().zip(owners) {
                         if let Some(winner) = unit.decide(plan, key, &owner, conflicts) {
                             winners.insert(id, key.clone(), winner);
-                        } else if unit.has_unknown_row == [false; 2] {
+                        } else if unit.has_unknown_row == [false; 2] && !unit.is_possible_owner {
                             if filter.is_none() {
                                 hashes.insert_unit(id, key, None);
                             }
                             continue;
                         }
-                        // A job does not store the possible owners of a row without a base.
                         hashes.insert(id, key);
                         self.key_memory.lock().reserve_key(key)?;
                     }

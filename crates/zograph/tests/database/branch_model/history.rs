@@ -2,7 +2,10 @@
 
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
+use serde_json::{Value as Json, json};
+
 use super::{
+    list_orders,
     merge::{Merger, Resolution},
     state::{Identities, State},
 };
@@ -33,6 +36,24 @@ impl From<Rc<State>> for Base {
     }
 }
 
+/// Lists the definitions and values of `state` by identity, with one marker for all ambiguous ones.
+fn list_facts(state: &State) -> BTreeSet<String> {
+    let format_value = |it: &Json| if it.is_object() { json!("ambiguous") } else { it.clone() };
+    let mut facts = Vec::new();
+    for table in &state.tables {
+        let (id, names) = (&table.identities, [&table.name, &table.key_name].map(format_value));
+        facts.push(json!([id, names, table.may_be_absent]));
+        facts.extend(table.rows.iter().map(|(key, row)| json!([id, key, row.may_be_absent])));
+        for (index, column) in table.columns.iter().enumerate() {
+            let (id, names) = (&column.identities, [&column.name, &column.index].map(format_value));
+            facts.push(json!([id, names, column.definition, column.may_be_absent]));
+            let rows = table.rows.iter();
+            facts.extend(rows.map(|(key, row)| json!([id, key, format_value(&row.values[index])])));
+        }
+    }
+    facts.iter().map(Json::to_string).collect()
+}
+
 #[derive(Default)]
 pub(super) struct History {
     pub(super) commits: Vec<Commit>,
@@ -61,16 +82,20 @@ impl History {
         (!base.has_unified_object || base.state.list_identities().all(is_confirmed)).then_some(base)
     }
 
-    /// The order of several bases matters only in rare cases. There this follows the product.
+    /// Returns `None` if the order of the bases matters, which `partial_merge_model` covers.
     fn merge_bases(&self, common: &BTreeSet<usize>) -> Option<Base> {
         let is_latest = |id: &&usize| {
             common.iter().all(|other| other == *id || !self.commits[*other].ancestors.contains(id))
         };
-        let mut bases =
-            Vec::from_iter(common.iter().filter(is_latest).map(|id| &self.commits[*id]));
-        bases.sort_by_key(|commit| {
-            std::cmp::Reverse((commit.ancestors.len(), commit.branch, commit.version))
-        });
+        let bases = Vec::from_iter(common.iter().filter(is_latest).copied());
+        let results = list_orders(&bases).into_iter().map(|order| self.merge_in_order(&order));
+        let mut results = results.collect::<Option<Vec<_>>>()?;
+        let first = results.swap_remove(0);
+        results.iter().all(|it| list_facts(&it.state) == list_facts(&first.state)).then_some(first)
+    }
+
+    fn merge_in_order(&self, order: &[usize]) -> Option<Base> {
+        let bases = Vec::from_iter(order.iter().map(|id| &self.commits[*id]));
         let mut ancestors = bases[0].ancestors.clone();
         let mut merged = Base { commit_count: bases.len(), ..bases[0].state.clone().into() };
         for next in &bases[1..] {

@@ -339,13 +339,19 @@ impl Merger {
         let kept = target.or(source)?;
         let [base_index, source_index, target_index] =
             columns.map(|column| column.map_or(&Json::Null, |column| &column.index));
+        let ambiguous_index = json!({"ambiguous": self.merge_number});
         let index =
             merge_change(Some(base_index), source_index, target_index).unwrap_or_else(|| {
                 let indexes = [base_index, source_index, target_index]
                     .map(|it| (!it.is_null()).then_some(it));
-                let Some(renamed) = indexes[1].xor(indexes[2]) else { return target_index };
-                self.findings.schema_conflict_count += 1;
-                if self.resolve_drop(indexes) { renamed } else { &Json::Null }
+                let is_drop = indexes[1].xor(indexes[2]).is_some();
+                self.findings.schema_conflict_count +=
+                    u64::from(is_drop || self.resolution == Resolution::MarkAmbiguous);
+                match self.resolution {
+                    Resolution::MarkAmbiguous => &ambiguous_index,
+                    Resolution::Source if is_drop => source_index,
+                    _ => target_index,
+                }
             });
         let mut may_be_absent = kept.may_be_absent;
         if let (Some(base), None) = (base, source.and(target)) {

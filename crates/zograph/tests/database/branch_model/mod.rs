@@ -273,6 +273,18 @@ async fn run_simulation(seed: u64, workload: Workload) -> BTreeSet<&'static str>
     simulation.coverage
 }
 
+/// Lists the permutations of `bases`, but only one of two that differ by a swap of their first two.
+pub(crate) fn list_orders(bases: &[usize]) -> Vec<Vec<usize>> {
+    if bases.len() <= 2 {
+        return vec![bases.to_vec()];
+    }
+    let list_with_last = |index: usize| {
+        let orders = list_orders(&[&bases[..index], &bases[index + 1..]].concat());
+        orders.into_iter().map(move |order| [&order[..], &bases[index..=index]].concat())
+    };
+    (0..bases.len()).rev().flat_map(list_with_last).collect()
+}
+
 /// Returns the seeds to run. `ZOGRAPH_TEST_SCALE` multiplies their number, and `ZOGRAPH_TEST_SEED`
 /// is the first.
 pub(crate) fn list_seeds(count: u64) -> std::ops::Range<u64> {

@@ -1,5 +1,6 @@
 //! Random histories of partial and full merges, against a model in which each table has its own graph
-//! of commits. The model has explicit sets of ancestors, and no version vectors.
+//! of commits. The model has explicit sets of ancestors, and no version vectors. Its results depend on
+//! no name of a branch, and on no order of the merge bases.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use zograph_commit::format::JOB_TREE;
 use zograph_table::KeyRange;
 
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
-use crate::branch_model::list_seeds;
+use crate::branch_model::{list_orders, list_seeds};
 use crate::harness::*;
 
 const TABLES: [&str; 3] = ["A", "B", "C"];
@@ -60,11 +61,26 @@ fn merge_row(base: Row, sides: [Row; 2]) -> Row {
     value.filter(|_| !may_be_absent).map_or(Row::Ambiguous { value, may_be_absent }, Row::Present)
 }
 
+/// Returns the row that is ambiguous wherever one of `rows` is, or they differ.
+fn unite_rows(rows @ [left, right]: [Row; 2]) -> Row {
+    let is_optional =
+        |row: &Row| matches!(row, Row::Absent | Row::Ambiguous { may_be_absent: true, .. });
+    match left == right {
+        true => left,
+        false => Row::Ambiguous {
+            value: left.get_value().filter(|value| right.get_value() == Some(*value)),
+            may_be_absent: rows.iter().any(is_optional),
+        },
+    }
+}
+
 /// One version of one table.
 struct Commit {
     rows: [Row; KEY_COUNT],
     /// Indexes in [`Model::commits`], with its own.
     ancestors: BTreeSet<usize>,
+    /// Unless it is a merge, its parent and the ID of its span: consecutive writes of one branch.
+    write: Option<(usize, usize)>,
 }
 
 #[derive(Default)]
@@ -72,13 +88,17 @@ struct Model {
     commits: Vec<Commit>,
     /// The commit of each table.
     branches: BTreeMap<&'static str, [usize; TABLES.len()]>,
+    /// The span of each branch whose last commit is a write.
+    open_spans: BTreeMap<&'static str, usize>,
+    /// The commits before this index may have expired.
+    first_retained_index: usize,
 }
 
 impl Model {
     fn add_commit(&mut self, rows: [Row; KEY_COUNT], parents: &[usize]) -> usize {
         let mut ancestors = self.list_ancestors(parents);
         ancestors.insert(self.commits.len());
-        self.commits.push(Commit { rows, ancestors });
+        self.commits.push(Commit { rows, ancestors, write: None });
         self.commits.len() - 1
     }
 
@@ -86,19 +106,89 @@ impl Model {
         commits.iter().flat_map(|&it| &self.commits[it].ancestors).copied().collect()
     }
 
-    fn compute_base(&self, left: &[usize], right: usize) -> [Row; KEY_COUNT] {
+    fn list_bases(&self, left: &[usize], right: usize) -> Vec<usize> {
         let mut common = &self.list_ancestors(left) & &self.commits[right].ancestors;
         let mut bases = Vec::new();
         while let Some(&latest) = common.last() {
             common = &common - &self.commits[latest].ancestors;
             bases.push(latest);
         }
-        (1..bases.len()).fold(self.commits[bases[0]].rows, |rows, index| {
-            let (base, added) = (self.compute_base(&bases[..index], bases[index]), bases[index]);
-            std::array::from_fn(|key| {
-                merge_row(base[key], [rows[key], self.commits[added].rows[key]])
+        bases
+    }
+
+    /// Merges `bases` in every order.
+    fn compute_base(&self, bases: &[usize]) -> [Row; KEY_COUNT] {
+        let merge_in_order = |order: Vec<usize>| {
+            (1..order.len()).fold(self.commits[order[0]].rows, |rows, index| {
+                let base = self.compute_base(&self.list_bases(&order[..index], order[index]));
+                let added = self.commits[order[index]].rows;
+                std::array::from_fn(|key| merge_row(base[key], [rows[key], added[key]]))
             })
-        })
+        };
+        let results = list_orders(bases).into_iter().map(merge_in_order);
+        let unite = |left: [Row; KEY_COUNT], right: [Row; KEY_COUNT]| {
+            std::array::from_fn(|key| unite_rows([left[key], right[key]]))
+        };
+        results.reduce(unite).unwrap()
+    }
+
+    /// Lists the commits before and after each span of the writes that `side` has and `other` lacks.
+    fn list_own_spans(&self, [side, other]: [usize; 2]) -> Vec<[usize; 2]> {
+        let mut spans = BTreeMap::new();
+        for index in &self.commits[side].ancestors - &self.commits[other].ancestors {
+            if let Some((parent, span)) = self.commits[index].write {
+                spans.entry(span).or_insert([parent, index])[1] = index;
+            }
+        }
+        spans.into_values().collect()
+    }
+
+    /// Makes `base` ambiguous where the first of `sides` had another row after it had merged `bases`.
+    fn verify_base(&self, base: &mut [Row; KEY_COUNT], bases: &[usize], sides: [usize; 2]) {
+        let spans = self.list_own_spans(sides);
+        for (key, base) in base.iter_mut().enumerate() {
+            let get_row = |index: usize| self.commits[index].rows[key];
+            let mut changes = spans.iter().filter(|it| get_row(it[0]) != get_row(it[1]));
+            let original = get_row(changes.clone().next().map_or(sides[0], |span| span[0]));
+            let has_bases = |it: &[usize; 2]| {
+                bases.iter().all(|base| self.commits[it[0]].ancestors.contains(base))
+            };
+            if bases.iter().all(|it| get_row(*it) == get_row(bases[0])) || !changes.all(has_bases) {
+                continue;
+            }
+            let may_be_absent = matches!(base, Row::Ambiguous { may_be_absent: true, .. });
+            let value = original.get_value();
+            if !may_be_absent && (original == Row::Absent) != (*base == Row::Absent) {
+                *base = Row::Ambiguous { value: None, may_be_absent: true };
+            } else if value.zip(base.get_value()).is_some_and(|(left, right)| left != right) {
+                *base = Row::Ambiguous { value: None, may_be_absent };
+            }
+        }
+    }
+
+    /// Returns the merged rows, or `None` if they depend on versions that may have expired.
+    fn merge_commits(&self, sides @ [target, source]: [usize; 2]) -> Option<[Row; KEY_COUNT]> {
+        let bases = self.list_bases(&[target], source);
+        let mut base = self.compute_base(&bases);
+        let mut retained_base = base;
+        for sides in [sides, [source, target]] {
+            self.verify_base(&mut base, &bases, sides);
+            if self.list_own_spans(sides).iter().all(|span| span[0] >= self.first_retained_index) {
+                self.verify_base(&mut retained_base, &bases, sides);
+            }
+        }
+        let [rows, other_rows] = [base, retained_base].map(|base| {
+            std::array::from_fn(|key| {
+                merge_row(base[key], sides.map(|it| self.commits[it].rows[key]))
+            })
+        });
+        if self.list_own_spans([source, target]).is_empty() {
+            let mut pairs = rows.iter().zip(self.commits[target].rows);
+            let is_kept =
+                pairs.all(|(row, old)| *row == old || matches!(row, Row::Ambiguous { .. }));
+            assert!(is_kept, "a source without a write of its own changes {rows:?}");
+        }
+        (rows == other_rows).then_some(rows)
     }
 }
 
@@ -139,6 +229,7 @@ impl History {
 
     async fn commit_rows(&mut self, branch: &'static str) {
         let (mut commits, mut mutations) = (self.model.branches[branch], Vec::new());
+        let span = *self.model.open_spans.entry(branch).or_insert(self.model.commits.len());
         for (table, commit) in TABLES.iter().zip(&mut commits) {
             let mut rows = self.model.commits[*commit].rows;
             for _ in 0..self.draw_index(3) {
@@ -153,7 +244,8 @@ impl History {
                 }
             }
             self.steps.push(format!("commit {branch} {table} {rows:?}"));
-            *commit = self.model.add_commit(rows, &[*commit]);
+            let index = self.model.add_commit(rows, &[*commit]);
+            self.model.commits[index].write = Some((std::mem::replace(commit, index), span));
         }
         self.process.commit(branch, mutations.into()).await;
         self.model.branches.insert(branch, commits);
@@ -163,12 +255,18 @@ impl History {
         let (mask, takes_source) = (1 + self.draw_index(9).min(6), self.draw_index(2) == 0);
         let selected = Vec::from_iter((0..TABLES.len()).filter(|index| mask >> index & 1 == 1));
         let (mut commits, mut conflict_count) = (self.model.branches[target], 0);
-        for &index in &selected {
-            let parents = [commits[index], self.model.branches[source][index]];
-            let base = self.model.compute_base(&parents[..1], parents[1]);
+        let source_commits = self.model.branches[source];
+        let merge_table =
+            |&index: &usize| self.model.merge_commits([commits[index], source_commits[index]]);
+        let Some(results) = selected.iter().map(merge_table).collect::<Option<Vec<_>>>() else {
+            return;
+        };
+        self.model.open_spans.remove(target);
+        for (&index, merged_rows) in selected.iter().zip(results) {
+            let parents = [commits[index], source_commits[index]];
             let rows = std::array::from_fn(|key| {
                 let sides = parents.map(|parent| self.model.commits[parent].rows[key]);
-                let merged = merge_row(base[key], sides);
+                let merged = merged_rows[key];
                 let is_conflict = matches!(merged, Row::Ambiguous { .. });
                 conflict_count += u64::from(is_conflict);
                 if is_conflict { sides[usize::from(takes_source)] } else { merged }
@@ -211,6 +309,7 @@ impl History {
 
     async fn collect_garbage(&mut self) {
         self.steps.push("gc".to_owned());
+        self.model.first_retained_index = self.model.commits.len();
         for branch in self.model.branches.keys() {
             self.process.commit(branch, json!([])).await;
             self.process.compact(json!({"branch": branch, "include_inherited": true})).await;
@@ -237,6 +336,7 @@ impl History {
                 self.steps.push(format!("delete {branch}"));
                 self.process.delete_branch(branch).await;
                 self.model.branches.remove(branch);
+                self.model.open_spans.remove(branch);
             }
             2 | 3 => self.collect_garbage().await,
             4..17 if branch != other => {

@@ -188,6 +188,29 @@ async fn commit_to_an_omitted_table_survives_a_running_merge_that_takes_its_owne
 }
 
 #[tokio::test(start_paused = true)]
+async fn commit_to_an_omitted_edge_table_survives_a_running_merge_of_its_new_node_table() {
+    let edges = json!({"op": "create_table", "table": "About", "kind": "edge", "from": "Note", "to": "Note"});
+    let key = json!({"from": "n", "to": "n"});
+    for request_count in 1.. {
+        let (cluster, writer) = Cluster::create(request_count).await;
+        writer.fork("pr", "main").await;
+        let notes = json!([create_table("Note"), upsert_note("n", "a", "")]);
+        writer.commit("pr", notes.clone()).await;
+        writer.commit("main", notes).await;
+        writer.commit("main", json!([edges, upsert("About", key.clone())])).await;
+        let merger = cluster.start_process();
+        let mut merge = Box::pin(merge_tables(&merger, &["Note"], json!({})));
+        if !merger.pause_during(request_count, &mut merge).await {
+            return assert!(request_count > 5);
+        }
+        writer.commit("main", json!([{"op": "delete", "table": "About", "key": key}])).await;
+        merger.resume();
+        merge.await.unwrap();
+        assert_eq!(writer.dump("main", None).await, writer.dump("pr", None).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn running_merge_does_not_restore_a_row_that_is_partially_merged_and_deleted_meanwhile() {
     for is_first_partial_merge in [true, false] {
         for request_count in 1.. {
@@ -290,9 +313,7 @@ async fn diff_does_not_repeat_a_merged_drop() {
     assert_eq!(process.dump("main", None).await, process.dump("pr", None).await);
 }
 
-/// A known issue: no row of a single table's base is inferred from the commits.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is refused")]
 async fn crosswise_partial_merges_of_different_rows_continue() {
     let (_cluster, process) = create_branches(1).await;
     for round in 0..14 {
@@ -303,8 +324,10 @@ async fn crosswise_partial_merges_of_different_rows_continue() {
         {
             let request = json!({"source": source, "source_version": version, "branch": target, "tables": ["File"]});
             let result = process.database.merge_branch(parse(request)).await;
-            assert!(round > 8 || result.is_ok(), "{result:?}");
-            assert!(result.is_ok(), "round {round} is refused");
+            assert!(result.is_ok(), "round {round} is refused: {result:?}");
+        }
+        for (branch, path) in [("main", "b"), ("pr", "a")] {
+            assert_eq!(process.get_file(branch, path).await["size"], round + 2);
         }
     }
 }

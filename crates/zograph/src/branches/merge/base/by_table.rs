@@ -13,11 +13,12 @@ use crate::branches::state::State;
 pub(in crate::branches) struct TableBases {
     default: Base,
     overrides: BTreeMap<TableId, Base>,
+    /// It can lack the endpoints and the owner of a table, and have a name twice.
     pub(super) schema: Schema,
 }
 
 /// Returns the identities that each table has in any of `states`, which have common IDs.
-pub(in crate::branches) fn list_table_identities<'a>(
+pub(super) fn list_table_identities<'a>(
     states: impl IntoIterator<Item = &'a State>,
 ) -> BTreeMap<TableId, Vec<Identity>> {
     let mut by_id = BTreeMap::<_, Vec<_>>::new();
@@ -35,6 +36,13 @@ impl TableBases {
     pub(super) fn list_bases(&self) -> impl Iterator<Item = &Base> {
         [&self.default].into_iter().chain(self.overrides.values())
     }
+
+    /// Returns these bases with `convert` applied to each. It must not change their schemas.
+    pub(super) fn map_bases(&self, convert: impl Fn(&Base) -> Base) -> Base {
+        let overrides = self.overrides.iter().map(|(id, base)| (*id, convert(base))).collect();
+        let (default, schema) = (convert(&self.default), self.schema.clone());
+        Base::ByTable(Arc::new(Self { default, overrides, schema }))
+    }
 }
 
 impl Base {
@@ -47,13 +55,7 @@ impl Base {
             self.get_schema().list_tables().iter().filter(|it| !overrides.contains_key(&it.id));
         let added =
             overrides.iter().filter_map(|(id, base)| base.get_schema().find_table_by_id(*id));
-        let mut tables = Vec::from_iter(kept.chain(added).cloned());
-        // The version that has dropped a node table has dropped its edge tables too.
-        let ids = BTreeSet::from_iter(tables.iter().map(|table| table.id));
-        tables.retain(|table| {
-            table.endpoints.is_none_or(|nodes| ids.contains(&nodes.from) && ids.contains(&nodes.to))
-        });
-        let schema = Schema::from_tables(tables);
+        let schema = Schema::from_tables(kept.chain(added).cloned().collect());
         Self::ByTable(Arc::new(TableBases { default: self, overrides, schema }))
     }
 

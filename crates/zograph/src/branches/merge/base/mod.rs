@@ -3,15 +3,17 @@
 //!
 //! That merge resolves no conflict. The property, row or definition on which the merge bases
 //! conflict is *ambiguous*: it counts as changed on both sides. So are their differences in a unit or
-//! a reference on which they conflict, and nothing else.
+//! a reference on which they conflict, and whatever depends on the order in which they are merged.
 
 mod by_table;
 mod disputes;
-mod inference;
 mod opening;
+mod orders;
+mod own_commits;
 mod replaced;
 mod resolved;
 mod schema;
+mod verification;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,22 +24,26 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use tokio::sync::OnceCell;
 use zograph_commit::Result;
-use zograph_graph::{Schema, TableId};
+use zograph_graph::{ColumnSchema, Schema, TableId, TableSchema};
 
-pub(super) use self::by_table::list_table_identities;
 use self::{
     by_table::TableBases,
-    disputes::Disputes,
-    inference::OwnCommits,
+    disputes::{Disputes, may_have_disputes},
+    orders::UnitedBase,
+    own_commits::OwnCommits,
     replaced::{has_item, remove_replaced_items},
     schema::merge_base_schemas,
+    verification::VerifiedBase,
 };
 use super::{
     conflicts::Sides,
     drops::{DroppedItem, find_modified_items},
     rows::{BaseValue, RowMerger, RowState},
 };
-use crate::{Database, branches::state::State};
+use crate::{
+    Database,
+    branches::{state::State, working_set::reserve_batch},
+};
 
 /// Bounds the number of states that one merge opens. Bases past it count as expired.
 pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
@@ -46,6 +52,8 @@ pub(in crate::branches) const MAX_BASE_DEPTH: usize = 8;
 pub(in crate::branches) enum Base {
     State(State),
     Merged(Arc<MergedBase>),
+    United(Arc<UnitedBase>),
+    Verified(Arc<VerifiedBase>),
     ByTable(Arc<TableBases>),
 }
 
@@ -62,8 +70,8 @@ pub(in crate::branches) struct MergedBase {
     ambiguous_drops: BTreeSet<DroppedItem>,
     /// The tables and columns whose ID stands for an older object in `left` or `right`.
     replaced_items: BTreeSet<DroppedItem>,
-    /// Those of `right` and of `left`, or none if partial merges have changed the base of a table.
-    own_commits: Vec<OwnCommits>,
+    /// Those of `right` and of `left`.
+    own_commits: [OwnCommits; 2],
     /// Every base of the merge bases was available.
     is_complete: bool,
     database: Database,
@@ -81,26 +89,43 @@ struct BaseInputs {
 /// One row in each [`MergedBase`] that has computed it, by the address of that base.
 type KnownValues = BTreeMap<usize, BaseValue>;
 
+/// Estimates the memory of the four schemas of a [`MergedBase`] whose result is `schema`.
+fn estimate_schema_bytes(schema: &Schema) -> usize {
+    let own_tables = schema.list_tables().iter().filter(|table| Arc::strong_count(table) == 1);
+    let own_bytes = own_tables.map(|table| {
+        size_of::<TableSchema>() + 2 * table.columns.len() * size_of::<ColumnSchema>()
+    });
+    4 * size_of_val(schema.list_tables()) + own_bytes.sum::<usize>()
+}
+
 impl Base {
     async fn merge(
         database: &Database,
         base: Option<Self>,
         left: Self,
         right: State,
-        own_commits: Vec<OwnCommits>,
+        own_commits: [OwnCommits; 2],
     ) -> Result<Self> {
         let (empty, mut modified_items) = (Schema::default(), BTreeSet::new());
-        if let Some(base) = &base {
+        let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
+        let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
+        let has_equal_schemas = schemas.source == schemas.target;
+        if let Some(base) = base.as_ref().filter(|_| !has_equal_schemas) {
             let sides = Sides { base, source: &Self::State(right.clone()), target: &left };
             modified_items = find_modified_items(database, sides).await?.into_keys().collect();
         }
-        let base_schema = base.as_ref().map_or(&empty, |base| base.get_schema());
-        let schemas = Sides { base: base_schema, source: &right.schema, target: left.get_schema() };
-        let (input_schemas, replaced_items) = remove_replaced_items(schemas);
+        let is_unchanged = has_equal_schemas && schemas.base == schemas.source;
+        let (input_schemas, replaced_items) = match is_unchanged {
+            true => (schemas.map(Schema::clone), BTreeSet::new()),
+            false => remove_replaced_items(schemas),
+        };
         modified_items
             .retain(|item| ![*item, (item.0, None)].iter().any(|it| replaced_items.contains(it)));
-        let (schema, mut ambiguous_drops) =
-            merge_base_schemas(input_schemas.as_ref(), &modified_items);
+        let (schema, mut ambiguous_drops) = match has_equal_schemas && replaced_items.is_empty() {
+            true => (input_schemas.source.clone(), BTreeSet::new()),
+            false => merge_base_schemas(input_schemas.as_ref(), &modified_items),
+        };
+        reserve_batch(size_of::<MergedBase>() + estimate_schema_bytes(&schema))?;
         let is_in_left = |item: &DroppedItem| has_item(&input_schemas.target, *item);
         ambiguous_drops.extend(left.list_ambiguous_drops().into_iter().filter(is_in_left));
         let schema = Arc::new(schema);
@@ -125,6 +150,8 @@ impl Base {
         match self {
             Self::State(state) => &state.schema,
             Self::Merged(merged) => &merged.schema,
+            Self::United(united) => &united.schema,
+            Self::Verified(verified) => verified.base.get_schema(),
             Self::ByTable(bases) => &bases.schema,
         }
     }
@@ -134,6 +161,8 @@ impl Base {
         match self {
             Self::State(_) => BTreeSet::new(),
             Self::Merged(merged) => merged.ambiguous_drops.clone(),
+            Self::United(united) => united.ambiguous_drops.clone(),
+            Self::Verified(verified) => verified.base.list_ambiguous_drops(),
             Self::ByTable(bases) => {
                 let list_drops = |id| {
                     let drops = self.get_table_base(id).list_ambiguous_drops();
@@ -149,6 +178,8 @@ impl Base {
         match self {
             Self::State(_) => true,
             Self::Merged(merged) => merged.is_complete,
+            Self::United(united) => united.is_complete,
+            Self::Verified(verified) => verified.base.is_complete(),
             Self::ByTable(bases) => bases.list_bases().all(Self::is_complete),
         }
     }
@@ -158,6 +189,8 @@ impl Base {
         match self {
             Self::State(state) => vec![state],
             Self::Merged(merged) => [merged.left.list_states(), vec![&merged.right]].concat(),
+            Self::United(united) => united.results[0].list_states(),
+            Self::Verified(verified) => verified.base.list_states(),
             Self::ByTable(bases) => {
                 let mut revisions = BTreeSet::new();
                 let states = bases.list_bases().flat_map(Self::list_states);
@@ -171,14 +204,14 @@ impl Base {
         self.compute_value(id, key, &mut KnownValues::new()).await
     }
 
-    /// If this base of the row `key` is unavailable, gives `row` its owners in the merge bases.
+    /// If this base does not tell the owner of the row `key`, gives `row` its owners in the merge bases.
     pub(super) async fn add_possible_owners(
         &self,
         merger: &RowMerger,
         key: &[u8],
         row: &mut RowState,
     ) -> Result<()> {
-        if !row.is_base_unknown || merger.result.owner.is_none() {
+        if !(row.is_base_unknown || row.has_ambiguous_owner) || merger.result.owner.is_none() {
             return Ok(());
         }
         let id = merger.result.id;
@@ -203,15 +236,16 @@ impl Base {
             Self::ByTable(_) => {
                 Box::pin(self.get_table_base(id).compute_value(id, key, known)).await
             }
+            Self::Verified(verified) => verified.compute_value(id, key, known).await,
             Self::Merged(merged) => {
                 let address = Arc::as_ptr(merged).addr();
-                if let Some(value) = known.get(&address) {
-                    return Ok(value.clone());
+                if !known.contains_key(&address) {
+                    let value = merged.compute_value(id, key, known).await?;
+                    known.insert(address, value);
                 }
-                let value = merged.compute_value(id, key, known).await?;
-                known.insert(address, value.clone());
-                Ok(value)
+                Ok(known[&address].clone())
             }
+            Self::United(united) => united.compute_value(id, key, known).await,
         }
     }
 }
@@ -286,7 +320,7 @@ impl MergedBase {
             let inputs = self.read_inputs(&merger, key, known).await?;
             let may_differ = inputs.left.get_value() != inputs.right.as_deref()
                 || merger.tables.source != merger.tables.target;
-            if may_differ && self.may_have_disputes(&merger.result) {
+            if may_differ && may_have_disputes(&self.schema, &merger.result) {
                 disputes = self.disputes.get_or_try_init(|| self.find_disputes().boxed()).await?;
             }
             let value = disputes.merge_row(&merger, key, &inputs)?;

@@ -98,8 +98,9 @@ impl MergedBase {
             let old_table = old_schema.get_table_by_id(id)?;
             if let Some(position) = column_id.and_then(|id| old_table.find_column_by_id(id))
                 && (value.get_value().is_none()
-                    || old_table.decode_column(position, key, old_value)?
-                        == old_table.columns[position].default)
+                    || !old.is_ambiguous(old_table.columns[position].id)
+                        && old_table.decode_column(position, key, old_value)?
+                            == old_table.columns[position].default)
             {
                 continue;
             }

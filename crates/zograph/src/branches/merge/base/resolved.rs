@@ -1,6 +1,6 @@
 //! The merge of several merge bases as the old state of a diff.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -26,6 +26,8 @@ pub(in crate::branches) struct ResolvedBase {
     base: Base,
     target: State,
     schema: Arc<Schema>,
+    /// Also has the endpoints and owners that `schema` lacks.
+    complete_schema: Schema,
 }
 
 impl Base {
@@ -60,11 +62,60 @@ impl Base {
                 }
             };
             table.columns = table.columns.into_iter().filter_map(resolve_column).collect();
+            table.indexes.retain_mut(|index| {
+                if index.name != AMBIGUOUS_NAME {
+                    return true;
+                }
+                let mut indexes = sides[0].iter().flat_map(|side| &side.indexes);
+                indexes.find(|it| it.tree == index.tree).map(|it| *index = it.clone()).is_some()
+            });
             Some(Arc::new(table))
         };
         let tables = base_schema.list_tables().iter().filter(is_kept).filter_map(resolve_table);
-        let schema = Arc::new(Schema::from_tables(tables.collect()));
-        ResolvedBase { base: self, target, schema }
+        let schema = Arc::new(resolve_duplicate_names(tables.collect(), source, &target));
+        let complete_schema = self.add_referenced_tables(&schema);
+        ResolvedBase { base: self, target, schema, complete_schema }
+    }
+
+    /// Returns `schema` with the endpoints and owners that it lacks, each from the base of a table that
+    /// refers to it.
+    fn add_referenced_tables(&self, schema: &Schema) -> Schema {
+        let mut added_tables = BTreeMap::new();
+        for table in schema.list_tables() {
+            let endpoints = table.endpoints.iter().flat_map(|nodes| [nodes.from, nodes.to]);
+            let ids = endpoints.chain(table.owner.map(|owner| owner.table));
+            for id in ids.filter(|id| schema.find_table_by_id(*id).is_none()) {
+                let nodes = self.get_table_base(table.id).get_schema().find_table_by_id(id);
+                added_tables.extend(nodes.map(|nodes| (id, Arc::clone(nodes))));
+            }
+        }
+        let tables = schema.list_tables().iter().cloned().chain(added_tables.into_values());
+        Schema::from_tables(tables.collect())
+    }
+}
+
+/// Different bases can have different tables of one name. The one that `target`, or else `source`, has
+/// under that name keeps it. The others get their names in `target`, or are removed if it lacks them.
+fn resolve_duplicate_names(
+    mut tables: Vec<Arc<TableSchema>>,
+    source: &State,
+    target: &State,
+) -> Schema {
+    loop {
+        let schema = Schema::from_tables(tables);
+        let mut groups = schema.list_tables().chunk_by(|left, right| left.name == right.name);
+        let Some(group) = groups.find(|group| group.len() > 1) else { return schema };
+        let name = &group[0].name;
+        let holders = [target, source].map(|side| side.schema.find_table(name).map(|it| it.id));
+        let holder = holders.into_iter().flatten().find(|id| group.iter().any(|it| it.id == *id));
+        let resolve_name = |table: &Arc<TableSchema>| {
+            if table.name != *name || Some(table.id) == holder {
+                return Some(Arc::clone(table));
+            }
+            let name = target.find_table(table.id)?.name.clone();
+            Some(Arc::new(TableSchema { name, ..TableSchema::clone(table) }))
+        };
+        tables = schema.list_tables().iter().filter_map(resolve_name).collect();
     }
 }
 
@@ -72,6 +123,10 @@ impl Base {
 impl OldState for ResolvedBase {
     fn get_schema(&self) -> &Arc<Schema> {
         &self.schema
+    }
+
+    fn get_complete_schema(&self) -> &Schema {
+        &self.complete_schema
     }
 
     fn list_states(&self) -> Vec<&State> {

@@ -13,7 +13,7 @@ use crate::branches::{
     },
 };
 
-/// The name of a table or column that the merge bases define differently. No definition has it, so
+/// The name of a table, column or index that the merge bases define differently. No definition has it, so
 /// both sides count as having changed the definition, and any difference between them conflicts.
 pub(super) const AMBIGUOUS_NAME: &str = "";
 /// Likewise for the owner of a table. No table has this ID, and no column.
@@ -30,23 +30,51 @@ pub(super) fn merge_base_schemas(
         SchemaMerger { schemas, modified_items, conflicts: &mut Conflicts::new(on_conflict) }
             .merge()
     });
-    let result_tables = || results.iter().flat_map(Schema::list_tables);
-    let endpoints = result_tables().filter_map(|table| table.endpoints);
-    let ids: BTreeSet<TableId> = (result_tables().map(|table| table.id))
-        .chain(endpoints.flat_map(|nodes| [nodes.from, nodes.to]))
-        .collect();
     let mut ambiguous_drops = BTreeSet::new();
-    let unite = |id| match results.each_ref().map(|schema| schema.find_table_by_id(id)) {
-        [Some(first), Some(second)] => Some(unite_tables(first, second, &mut ambiguous_drops)),
+    let united = unite_schemas(results.each_ref(), &mut ambiguous_drops);
+    let mut tables = united.list_tables().to_vec();
+    // Neither result has a dropped node table to which a kept edge table refers.
+    let endpoints = united.list_tables().iter().filter_map(|table| table.endpoints);
+    for id in endpoints.flat_map(|nodes| [nodes.from, nodes.to]) {
+        if united.find_table_by_id(id).is_none() && ambiguous_drops.insert((id, None)) {
+            let kept = schemas.source.find_table_by_id(id).or(schemas.target.find_table_by_id(id));
+            tables.extend(kept.cloned());
+        }
+    }
+    for table in &mut tables {
+        let inputs = schemas.map(|schema| schema.find_table_by_id(table.id));
+        for index in 0..table.indexes.len() {
+            // A merge gives an index with two new names the target's, which here is either base.
+            let tree = table.indexes[index].tree;
+            let names = inputs.map(|it| Some(&it?.indexes.iter().find(|it| it.tree == tree)?.name));
+            if names.source.and(names.target).is_some() && names.merge().is_none() {
+                Arc::make_mut(table).indexes[index].name = AMBIGUOUS_NAME.into();
+            }
+        }
+        // One merge can have thousands of bases of bases, which share their unchanged definitions.
+        if let Some(input) = inputs.source.filter(|input| *input == table) {
+            *table = Arc::clone(input);
+        }
+    }
+    (Schema::from_tables(tables), ambiguous_drops)
+}
+
+/// Returns every table and column that either of `schemas` has, and adds those that only one has to
+/// `ambiguous_drops`.
+pub(super) fn unite_schemas(
+    schemas: [&Schema; 2],
+    ambiguous_drops: &mut BTreeSet<DroppedItem>,
+) -> Schema {
+    let ids = BTreeSet::from_iter(schemas.iter().flat_map(|it| it.list_tables()).map(|it| it.id));
+    let unite = |id| match schemas.map(|schema| schema.find_table_by_id(id)) {
+        [Some(first), Some(second)] if first == second => Some(Arc::clone(first)),
+        [Some(first), Some(second)] => Some(unite_tables(first, second, ambiguous_drops)),
         [first, second] => {
             ambiguous_drops.insert((id, None));
-            // Neither result has a dropped node table to which a kept edge table refers.
-            let kept = schemas.source.find_table_by_id(id).or(schemas.target.find_table_by_id(id));
-            first.or(second).or(kept).cloned()
+            first.or(second).cloned()
         }
     };
-    let tables = ids.into_iter().filter_map(unite).collect();
-    (Schema::from_tables(tables), ambiguous_drops)
+    Schema::from_tables(ids.into_iter().filter_map(unite).collect())
 }
 
 fn unite_tables(
@@ -77,6 +105,15 @@ fn unite_tables(
     for index in &second.indexes {
         if first.indexes.iter().all(|other| other.tree != index.tree) {
             table.indexes.push(index.clone());
+        }
+    }
+    for index in &mut table.indexes {
+        let lacks_index = |side: &&TableSchema| {
+            index.columns.iter().all(|id| side.find_column_by_id(*id).is_some())
+                && !side.indexes.iter().any(|it| (it.tree, &it.name) == (index.tree, &index.name))
+        };
+        if [first, second].iter().any(lacks_index) {
+            index.name = AMBIGUOUS_NAME.into();
         }
     }
     Arc::new(table)

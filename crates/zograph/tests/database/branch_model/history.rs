@@ -7,7 +7,7 @@ use serde_json::{Value as Json, json};
 use super::{
     list_orders,
     merge::{Merger, Resolution},
-    state::{Identities, State},
+    state::{Identities, Key, State, Table},
 };
 
 pub(super) struct Commit {
@@ -16,6 +16,7 @@ pub(super) struct Commit {
     /// The previous commit of the branch, or the source of a fork.
     pub(super) parent: Option<usize>,
     pub(super) is_creation: bool,
+    pub(super) is_merge: bool,
     /// Includes this commit.
     pub(super) ancestors: BTreeSet<usize>,
     pub(super) state: Rc<State>,
@@ -54,6 +55,20 @@ fn list_facts(state: &State) -> BTreeSet<String> {
     facts.iter().map(Json::to_string).collect()
 }
 
+/// Returns the value that `state` has in the row `key` of `table` and its column `index`. Without an
+/// index, the value only shows that the row exists.
+fn find_cell<'a>(
+    state: &'a State,
+    table: &Table,
+    key: &Key,
+    index: Option<usize>,
+) -> Option<&'a Json> {
+    let own = table.identities.iter().find_map(|identity| state.find_table(*identity))?;
+    let (row, Some(index)) = (own.rows.get(key)?, index) else { return Some(&Json::Null) };
+    let identities = &table.columns[index].identities;
+    Some(&row.values[own.columns.iter().position(|it| !it.identities.is_disjoint(identities))?])
+}
+
 #[derive(Default)]
 pub(super) struct History {
     pub(super) commits: Vec<Commit>,
@@ -70,10 +85,59 @@ impl History {
         ids
     }
 
-    /// Returns the base of two commits, or `None` if the manual does not specify it.
+    /// Returns whether a merge of `side` that has all of `common` differs from `base` in a row, although
+    /// no other commit of its own has changed that. `partial_merge_model` covers the conflicts of this case.
+    fn has_merged_differently(
+        &self,
+        side: &Commit,
+        common: &BTreeSet<usize>,
+        base: &State,
+    ) -> bool {
+        let list_own = |commit: &Commit| {
+            Vec::from_iter(commit.ancestors.difference(common).map(|id| &self.commits[*id]))
+        };
+        let merges = Vec::from_iter(list_own(side).into_iter().filter(|commit| commit.is_merge));
+        let has_difference = |merge: &Commit, table: &Table, key: &Key, index: Option<usize>| {
+            let is_write = |commit: &&Commit| {
+                let parent = commit.parent.filter(|_| !commit.is_merge);
+                parent.is_some_and(|id| {
+                    find_cell(&self.commits[id].state, table, key, index)
+                        != find_cell(&commit.state, table, key, index)
+                })
+            };
+            let is_different = match (
+                find_cell(&merge.state, table, key, index),
+                find_cell(base, table, key, index),
+            ) {
+                (Some(own), Some(base)) => own != base && !base.is_object(),
+                (None, None) => false,
+                _ => index.is_none() && table.rows.get(key).is_none_or(|row| !row.may_be_absent),
+            };
+            is_different && !list_own(merge).iter().any(is_write)
+        };
+        let mut later_merges = merges.iter().filter(|merge| common.is_subset(&merge.ancestors));
+        merges.len() > 1
+            && later_merges.any(|merge| {
+                base.tables.iter().any(|table| {
+                    let own = table.identities.iter().find_map(|it| merge.state.find_table(*it));
+                    let mut keys =
+                        own.iter().flat_map(|own| own.rows.keys().chain(table.rows.keys()));
+                    let indexes = (0..table.columns.len()).map(Some).chain([None]);
+                    keys.any(|key| indexes.clone().any(|it| has_difference(merge, table, key, it)))
+                })
+            })
+    }
+
+    /// Returns the base of two commits, or `None` if the model does not specify it.
     pub(super) fn find_base(&self, left: usize, right: usize) -> Option<Base> {
         let sides = [left, right].map(|id| &self.commits[id]);
-        let base = self.merge_bases(&(&sides[0].ancestors & &sides[1].ancestors))?;
+        let common = &(&sides[0].ancestors & &sides[1].ancestors);
+        let base = self.merge_bases(common)?;
+        if base.commit_count > 1
+            && sides.iter().any(|side| self.has_merged_differently(side, common, &base.state))
+        {
+            return None;
+        }
         // Two objects of different merge bases are one only if a side still says so.
         let objects = Vec::from_iter(sides.iter().flat_map(|side| side.state.list_identities()));
         let is_confirmed = |object: &Identities| {

@@ -75,8 +75,8 @@ impl Simulation {
         let is_creation = self.heads.insert(branch, id).is_none();
         println!("= {branch}@{version}");
         changes::assert_equal_views(&View::read(&self.harness, branch, version).await, &state);
-        let parent = parents.first().copied();
-        commits.push(Commit { branch, version, parent, is_creation, ancestors, state });
+        let (parent, is_merge) = (parents.first().copied(), parents.len() > 1);
+        commits.push(Commit { branch, version, parent, is_creation, is_merge, ancestors, state });
     }
 
     /// With `extension_seed`, adds a table or a column that depends mostly on that seed.

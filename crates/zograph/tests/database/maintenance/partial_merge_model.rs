@@ -74,13 +74,26 @@ fn unite_rows(rows @ [left, right]: [Row; 2]) -> Row {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum CommitKind {
+    Creation,
+    /// `span` identifies consecutive writes of one branch.
+    Write {
+        parent: usize,
+        span: usize,
+    },
+    /// It may have omitted this table.
+    Merge {
+        has_conflict: bool,
+    },
+}
+
 /// One version of one table.
 struct Commit {
     rows: [Row; KEY_COUNT],
     /// Indexes in [`Model::commits`], with its own.
     ancestors: BTreeSet<usize>,
-    /// Unless it is a merge, its parent and the ID of its span: consecutive writes of one branch.
-    write: Option<(usize, usize)>,
+    kind: CommitKind,
 }
 
 #[derive(Default)]
@@ -95,11 +108,35 @@ struct Model {
 }
 
 impl Model {
-    fn add_commit(&mut self, rows: [Row; KEY_COUNT], parents: &[usize]) -> usize {
+    fn add_commit(&mut self, rows: [Row; KEY_COUNT], parents: &[usize], kind: CommitKind) -> usize {
         let mut ancestors = self.list_ancestors(parents);
         ancestors.insert(self.commits.len());
-        self.commits.push(Commit { rows, ancestors, write: None });
+        self.commits.push(Commit { rows, ancestors, kind });
         self.commits.len() - 1
+    }
+
+    fn add_write(&mut self, branch: &'static str, tables: [[Row; KEY_COUNT]; TABLES.len()]) {
+        let span = *self.open_spans.entry(branch).or_insert(self.commits.len());
+        let parents = self.branches[branch];
+        let commits = std::array::from_fn(|index| {
+            let parent = parents[index];
+            self.add_commit(tables[index], &[parent], CommitKind::Write { parent, span })
+        });
+        self.branches.insert(branch, commits);
+    }
+
+    fn get_tables(&self, branch: &str) -> [[Row; KEY_COUNT]; TABLES.len()] {
+        self.branches[branch].map(|commit| self.commits[commit].rows)
+    }
+
+    /// Returns whether each merge that `side` has and `other` lacks had a conflict.
+    fn list_own_merges(&self, [side, other]: [usize; 2]) -> Vec<bool> {
+        let indexes = self.commits[side].ancestors.difference(&self.commits[other].ancestors);
+        let find_merge = |index: &usize| match self.commits[*index].kind {
+            CommitKind::Merge { has_conflict } => Some(has_conflict),
+            _ => None,
+        };
+        indexes.filter_map(find_merge).collect()
     }
 
     fn list_ancestors(&self, commits: &[usize]) -> BTreeSet<usize> {
@@ -136,7 +173,7 @@ impl Model {
     fn list_own_spans(&self, [side, other]: [usize; 2]) -> Vec<[usize; 2]> {
         let mut spans = BTreeMap::new();
         for index in &self.commits[side].ancestors - &self.commits[other].ancestors {
-            if let Some((parent, span)) = self.commits[index].write {
+            if let CommitKind::Write { parent, span } = self.commits[index].kind {
                 spans.entry(span).or_insert([parent, index])[1] = index;
             }
         }
@@ -145,22 +182,29 @@ impl Model {
 
     /// Makes `base` ambiguous where the first of `sides` had another row after it had merged `bases`.
     fn verify_base(&self, base: &mut [Row; KEY_COUNT], bases: &[usize], sides: [usize; 2]) {
-        let spans = self.list_own_spans(sides);
-        for (key, base) in base.iter_mut().enumerate() {
+        let (spans, merges) = (self.list_own_spans(sides), self.list_own_merges(sides));
+        let has_bases = |span: &&[usize; 2]| {
+            bases.iter().all(|it| self.commits[span[0]].ancestors.contains(it))
+        };
+        for (key, base) in base.iter_mut().enumerate().filter(|_| merges.len() > 1) {
             let get_row = |index: usize| self.commits[index].rows[key];
-            let mut changes = spans.iter().filter(|it| get_row(it[0]) != get_row(it[1]));
-            let original = get_row(changes.clone().next().map_or(sides[0], |span| span[0]));
-            let has_bases = |it: &[usize; 2]| {
-                bases.iter().all(|base| self.commits[it[0]].ancestors.contains(base))
+            // `project` returns the part of a row that is compared, if the row has it.
+            let is_different = |project: fn(Row) -> Option<u64>| {
+                let differs = |index| {
+                    project(get_row(index)).zip(project(*base)).is_some_and(|it| it.0 != it.1)
+                };
+                let changes =
+                    spans.iter().filter(|it| project(get_row(it[0])) != project(get_row(it[1])));
+                differs(changes.clone().next().map_or(sides[0], |span| span[0]))
+                    && changes.into_iter().all(|span| has_bases(&span))
+                    && !(merges.contains(&true) && differs(sides[0]))
             };
-            if bases.iter().all(|it| get_row(*it) == get_row(bases[0])) || !changes.all(has_bases) {
-                continue;
-            }
             let may_be_absent = matches!(base, Row::Ambiguous { may_be_absent: true, .. });
-            let value = original.get_value();
-            if !may_be_absent && (original == Row::Absent) != (*base == Row::Absent) {
+            if bases.iter().all(|it| get_row(*it) == get_row(bases[0])) {
+                continue;
+            } else if !may_be_absent && is_different(|row| Some(u64::from(row == Row::Absent))) {
                 *base = Row::Ambiguous { value: None, may_be_absent: true };
-            } else if value.zip(base.get_value()).is_some_and(|(left, right)| left != right) {
+            } else if is_different(Row::get_value) {
                 *base = Row::Ambiguous { value: None, may_be_absent };
             }
         }
@@ -182,11 +226,13 @@ impl Model {
                 merge_row(base[key], sides.map(|it| self.commits[it].rows[key]))
             })
         });
-        if self.list_own_spans([source, target]).is_empty() {
+        if self.list_own_spans([source, target]).is_empty()
+            && !self.list_own_merges([source, target]).contains(&true)
+        {
             let mut pairs = rows.iter().zip(self.commits[target].rows);
             let is_kept =
                 pairs.all(|(row, old)| *row == old || matches!(row, Row::Ambiguous { .. }));
-            assert!(is_kept, "a source without a write of its own changes {rows:?}");
+            assert!(is_kept, "a source without a change of its own changes {rows:?}");
         }
         (rows == other_rows).then_some(rows)
     }
@@ -212,7 +258,8 @@ impl History {
         });
         process.commit("main", json!(tables)).await;
         let mut model = Model::default();
-        let commits = TABLES.map(|_| model.add_commit(Default::default(), &[]));
+        let commits =
+            TABLES.map(|_| model.add_commit(Default::default(), &[], CommitKind::Creation));
         model.branches.insert("main", commits);
         let (padding, steps) = ("x".repeat(padding_bytes), vec![format!("seed {seed}")]);
         Self { cluster, process, model, padding, steps }
@@ -228,10 +275,8 @@ impl History {
     }
 
     async fn commit_rows(&mut self, branch: &'static str) {
-        let (mut commits, mut mutations) = (self.model.branches[branch], Vec::new());
-        let span = *self.model.open_spans.entry(branch).or_insert(self.model.commits.len());
-        for (table, commit) in TABLES.iter().zip(&mut commits) {
-            let mut rows = self.model.commits[*commit].rows;
+        let (mut tables, mut mutations) = (self.model.get_tables(branch), Vec::new());
+        for (table, rows) in TABLES.iter().zip(&mut tables) {
             for _ in 0..self.draw_index(3) {
                 // Few values, so that rows often return to that of a base.
                 let (key, value) = (self.draw_index(KEY_COUNT), self.cluster.draw_below(4));
@@ -244,36 +289,34 @@ impl History {
                 }
             }
             self.steps.push(format!("commit {branch} {table} {rows:?}"));
-            let index = self.model.add_commit(rows, &[*commit]);
-            self.model.commits[index].write = Some((std::mem::replace(commit, index), span));
         }
         self.process.commit(branch, mutations.into()).await;
-        self.model.branches.insert(branch, commits);
+        self.model.add_write(branch, tables);
     }
 
     async fn merge_branches(&mut self, target: &'static str, source: &'static str) {
         let (mask, takes_source) = (1 + self.draw_index(9).min(6), self.draw_index(2) == 0);
         let selected = Vec::from_iter((0..TABLES.len()).filter(|index| mask >> index & 1 == 1));
-        let (mut commits, mut conflict_count) = (self.model.branches[target], 0);
-        let source_commits = self.model.branches[source];
-        let merge_table =
-            |&index: &usize| self.model.merge_commits([commits[index], source_commits[index]]);
-        let Some(results) = selected.iter().map(merge_table).collect::<Option<Vec<_>>>() else {
-            return;
-        };
-        self.model.open_spans.remove(target);
-        for (&index, merged_rows) in selected.iter().zip(results) {
+        let [commits, source_commits] = [target, source].map(|it| self.model.branches[it]);
+        let (mut tables, mut conflict_count) = (self.model.get_tables(target), 0);
+        for &index in &selected {
             let parents = [commits[index], source_commits[index]];
-            let rows = std::array::from_fn(|key| {
+            let Some(merged_rows) = self.model.merge_commits(parents) else { return };
+            tables[index] = std::array::from_fn(|key| {
                 let sides = parents.map(|parent| self.model.commits[parent].rows[key]);
-                let merged = merged_rows[key];
-                let is_conflict = matches!(merged, Row::Ambiguous { .. });
+                let is_conflict = matches!(merged_rows[key], Row::Ambiguous { .. });
                 conflict_count += u64::from(is_conflict);
-                if is_conflict { sides[usize::from(takes_source)] } else { merged }
+                if is_conflict { sides[usize::from(takes_source)] } else { merged_rows[key] }
             });
-            commits[index] = self.model.add_commit(rows, &parents);
         }
+        let commits = std::array::from_fn(|index| {
+            let parents = [commits[index], source_commits[index]];
+            let parents = &parents[..1 + usize::from(selected.contains(&index))];
+            let kind = CommitKind::Merge { has_conflict: conflict_count > 0 };
+            self.model.add_commit(tables[index], parents, kind)
+        });
         self.model.branches.insert(target, commits);
+        self.model.open_spans.remove(target);
         let names = Vec::from_iter(selected.iter().map(|&index| TABLES[index]));
         let mut request = json!({"branch": target, "source": source, "dry_run": true,
                                  "tables": (names.len() < TABLES.len()).then_some(names)});
@@ -309,9 +352,10 @@ impl History {
 
     async fn collect_garbage(&mut self) {
         self.steps.push("gc".to_owned());
-        self.model.first_retained_index = self.model.commits.len();
-        for branch in self.model.branches.keys() {
+        for branch in Vec::from_iter(self.model.branches.keys().copied()) {
             self.process.commit(branch, json!([])).await;
+            self.model.add_write(branch, self.model.get_tables(branch));
+            self.model.first_retained_index = self.model.commits.len();
             self.process.compact(json!({"branch": branch, "include_inherited": true})).await;
         }
         for _ in 0..2 {
@@ -330,7 +374,11 @@ impl History {
             _ if !self.model.branches.contains_key(branch) => {
                 self.steps.push(format!("fork {branch} from {other}"));
                 self.process.fork(branch, other).await;
-                self.model.branches.insert(branch, self.model.branches[other]);
+                let commits = self.model.branches[other].map(|parent| {
+                    let rows = self.model.commits[parent].rows;
+                    self.model.add_commit(rows, &[parent], CommitKind::Creation)
+                });
+                self.model.branches.insert(branch, commits);
             }
             0 | 1 if branch != "main" => {
                 self.steps.push(format!("delete {branch}"));

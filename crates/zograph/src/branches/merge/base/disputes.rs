@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::Result;
-use zograph_graph::{Direction, Schema, TableId, TableSchema, run_sorted_lookups};
+use zograph_graph::{Direction, TableId, TableSchema, run_sorted_lookups};
 use zograph_store::boxed_future;
 
 use super::{BaseInputs, KnownValues, MergedBase};
@@ -120,15 +120,15 @@ impl ComparedRow {
     }
 }
 
-/// Returns whether a row of `table`, which is in `schema`, can be part of a unit or a reference.
-pub(super) fn may_have_disputes(schema: &Schema, table: &TableSchema) -> bool {
-    table.is_edge()
-        || table.owner.is_some()
-        || schema.list_owned_tables(table.id).next().is_some()
-        || !schema.list_incident_tables(table.id).is_empty()
-}
-
 impl MergedBase {
+    /// Returns whether a row of `table` can be part of a unit or a reference.
+    pub(super) fn may_have_disputes(&self, table: &TableSchema) -> bool {
+        table.is_edge()
+            || table.owner.is_some()
+            || self.schema.list_owned_tables(table.id).next().is_some()
+            || !self.schema.list_incident_tables(table.id).is_empty()
+    }
+
     /// Reads the changes of both bases since their own base.
     #[boxed_future]
     pub(super) async fn find_disputes(&self) -> Result<Disputes> {

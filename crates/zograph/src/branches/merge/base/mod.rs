@@ -28,7 +28,7 @@ use zograph_graph::{ColumnSchema, Schema, TableId, TableSchema};
 
 use self::{
     by_table::TableBases,
-    disputes::{Disputes, may_have_disputes},
+    disputes::Disputes,
     orders::UnitedBase,
     own_commits::OwnCommits,
     replaced::{has_item, remove_replaced_items},
@@ -320,7 +320,7 @@ impl MergedBase {
             let inputs = self.read_inputs(&merger, key, known).await?;
             let may_differ = inputs.left.get_value() != inputs.right.as_deref()
                 || merger.tables.source != merger.tables.target;
-            if may_differ && may_have_disputes(&self.schema, &merger.result) {
+            if may_differ && self.may_have_disputes(&merger.result) {
                 disputes = self.disputes.get_or_try_init(|| self.find_disputes().boxed()).await?;
             }
             let value = disputes.merge_row(&merger, key, &inputs)?;

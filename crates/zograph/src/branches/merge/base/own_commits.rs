@@ -54,7 +54,7 @@ pub(super) struct LogSummary {
     /// The branch and the write ID of up to [`MAX_MERGE_COUNT`] merges.
     merges: Vec<(String, String)>,
     /// The branch of each run of commits other than merges, and the versions before and after it.
-    pub(super) spans: Vec<(String, [u64; 2])>,
+    spans: Vec<(String, [u64; 2])>,
 }
 
 /// Turns the error of a version or branch that is gone into `None`.

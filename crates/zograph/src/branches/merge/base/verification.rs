@@ -12,7 +12,7 @@ use zograph_commit::Result;
 use zograph_graph::{ColumnSchema, Direction, TableId, TableSchema, Value};
 use zograph_store::boxed_future;
 
-use super::{Base, KnownValues, may_have_disputes, own_commits::OwnCommits};
+use super::{Base, KnownValues, own_commits::OwnCommits};
 use crate::{
     Database,
     branches::{
@@ -155,11 +155,7 @@ impl VerifiedBase {
         };
         // A single merge has combined the bases themselves.
         let summary = history.summarize_log(database).await?;
-        let Some(summary) = summary.filter(|it| it.merge_count > 1) else { return Ok(value) };
-        // A resolution for an own edge or owned row also decides rows that no own commit has written.
-        let has_resolution =
-            !summary.spans.is_empty() && history.may_have_resolved_conflict(database).await?;
-        if has_resolution && may_have_disputes(&side.schema, side_table) {
+        if summary.is_none_or(|summary| summary.merge_count < 2) {
             return Ok(value);
         }
         let Some(spans) = history.open_spans(database).await? else { return Ok(value) };
@@ -180,23 +176,25 @@ impl VerifiedBase {
             let side_index =
                 if index == 0 { Some(0) } else { side_table.find_column_by_id(column_id) };
             let Some(side_index) = side_index else { continue };
-            let has_change = |(_, before, after): &&(_, RowValues, RowValues)| {
-                before[side_index] != after[side_index]
-            };
-            let original_row =
-                changes.iter().find(has_change).map_or(&side_row, |change| &change.1);
-            let (original, base) =
-                (original_row[side_index].as_ref(), base_row.as_ref().map(|row| &row[index]));
-            let mut is_different = match index {
-                0 => original != base && !value.may_be_absent(),
-                _ => original.zip(base).is_some_and(|(original, base)| original != base),
-            };
-            // A change that precedes the merge of a base tells nothing about the merge of all.
-            // A resolution can have kept the whole row because of a change of any column.
-            for change in &changes {
-                if is_different && (index == 0 || has_resolution || has_change(&change)) {
-                    is_different = self.descends_from_bases(change.0, side_table).await?;
+            let differs_from_base = |row: &RowValues| {
+                let (own, base) =
+                    (row[side_index].as_ref(), base_row.as_ref().map(|it| &it[index]));
+                match index {
+                    0 => own != base && !value.may_be_absent(),
+                    _ => own.zip(base).is_some_and(|(own, base)| own != base),
                 }
+            };
+            let mut column_changes =
+                changes.iter().filter(|(_, before, after)| before[side_index] != after[side_index]);
+            let original_row = column_changes.clone().next().map_or(&side_row, |change| &change.1);
+            let mut is_different = differs_from_base(original_row);
+            // A change that precedes the merge of a base tells nothing about the merge of all.
+            while is_different && let Some((state, ..)) = column_changes.next() {
+                is_different = self.descends_from_bases(state, side_table).await?;
+            }
+            // A resolution is a change too, and counts as one while the side differs from the base.
+            if is_different && differs_from_base(&side_row) {
+                is_different = !history.may_have_resolved_conflict(database).await?;
             }
             if is_different && index == 0 {
                 return Ok(BaseValue::create_ambiguous(table));

@@ -77,10 +77,10 @@ impl Workers {
         stream::poll_fn(move |context| receiver.poll_recv(context)).map(Ok).chain(error).boxed()
     }
 
-    /// Polls `future` on blocking threads.
+    /// Polls `future` on blocking threads, from a task of its own. The read queue may suspend the
+    /// calling task, which would then keep a permit or a lock from the workers that it waits for.
     pub(crate) async fn run_future<T: Send + 'static>(self, future: BoxFuture<'static, T>) -> T {
-        // It is part of the calling task, whose own entry would precede a second one.
-        self.run_ordered(future, None).await
+        self.runtime.spawn(self.clone().run_ordered(future, None)).await
     }
 
     /// Like [`run_future`](Self::run_future), in the order of `entry` among the process's reads.
@@ -127,5 +127,29 @@ impl Workers {
                 wake_up.await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_that_is_not_polled_keeps_no_permit_from_other_workers() {
+        let workers = Workers::new(Runtime::seeded(1));
+        let permit = workers.permits.acquire().await;
+        let mut unpolled = pin!(workers.clone().run_future(async {}.boxed()));
+        assert!(futures::poll!(&mut unpolled).is_pending());
+        drop(permit);
+        let mut items = workers.spawn_stream(1, async |sender| {
+            sender.send(7).await;
+            Ok(())
+        });
+        let item = timeout(Duration::from_secs(1), items.next()).await;
+        assert!(matches!(item, Ok(Some(Ok(7)))));
     }
 }

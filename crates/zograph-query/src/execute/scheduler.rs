@@ -55,9 +55,13 @@ impl Scheduler {
         self.add_work(byte_count / BYTES_PER_WORK_UNIT);
     }
 
+    pub(super) fn is_slice_used(&self) -> bool {
+        self.work_units.load(Relaxed) >= WORK_UNITS_PER_SLICE
+    }
+
     /// Returns `Pending`, and schedules a wake-up, if the time slice is used up.
     pub(super) fn poll_slice(&self, context: &mut Context<'_>) -> Poll<()> {
-        if self.work_units.load(Relaxed) < WORK_UNITS_PER_SLICE {
+        if !self.is_slice_used() {
             return Poll::Ready(());
         }
         // Unlike an immediate wake-up, `yield_now` lets the runtime poll its sockets and timers.
@@ -131,7 +135,8 @@ impl Scheduler {
                 let start = Instant::now();
                 let poll = TICKET.sync_scope(ticket.clone(), || sliced.as_mut().poll(context));
                 entry.record_thread_time(start.elapsed());
-                if poll.is_ready() || self.work_units.load(Relaxed) < WORK_UNITS_PER_SLICE {
+                // A query that keeps its position must be woken, also if it waits for the store.
+                if poll.is_ready() || self.poll_slice(context).is_ready() {
                     entry.release_thread();
                     return poll;
                 }
@@ -242,6 +247,27 @@ mod tests {
             let useful_time = Duration::from_millis(answer_count * duration_ms);
             assert!(useful_time >= DURATION / 2, "{client_count} clients: {useful_time:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_waits_for_the_store_after_a_full_slice_blocks_no_other() {
+        let (queue, scheduler) = (Arc::new(ReadQueue::new(1)), Scheduler::default());
+        let query = async {
+            advance(Duration::from_millis(10)).now_or_never();
+            scheduler.add_work_and_yield(WORK_UNITS_PER_SLICE).await;
+            scheduler.add_work(WORK_UNITS_PER_SLICE);
+            sleep(Duration::from_secs(3)).await;
+            Ok(())
+        };
+        let shared_queue = queue.clone();
+        let ticket = Arc::new(Ticket::new(move || shared_queue.clone()));
+        let waiting = scheduler.run_read(Limits::READ, ticket, query);
+        let other = Runtime::seeded(1).spawn(async {
+            sleep(Duration::from_millis(100)).await;
+            run_computation(queue, 20).await
+        });
+        let (_, (result, latency)) = futures::join!(waiting, other);
+        assert!(result.is_ok() && latency < Duration::from_millis(50), "{latency:?}");
     }
 
     #[tokio::test(start_paused = true)]

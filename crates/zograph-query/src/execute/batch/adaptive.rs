@@ -12,11 +12,11 @@ use std::task::Poll;
 use async_fn_stream::{TryStreamEmitter, try_fn_stream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use zograph_commit::{Error, ErrorCode};
 
 use super::prefix::{Prefix, Replay};
 use super::run::Run;
+use super::store_waits::StoreWaits;
 use crate::columnar::{Loader, estimate_row_count};
 use crate::error::{QueryError, Result};
 use crate::execute::{Execution, Row, Rows, State};
@@ -29,8 +29,6 @@ const MIN_WORK_UNITS: usize = 4_096;
 /// The rows whose arrays are built in one unit of work, and the work of a row in a table scan.
 const BUILT_ROWS_PER_WORK_UNIT: usize = 2;
 const WORK_UNITS_PER_SCANNED_ROW: usize = 4;
-/// What a millisecond of waiting counts for: about the arrays that it would build.
-const WORK_UNITS_PER_MS: usize = 3_000;
 /// The work after which a table that does not fit in memory is read in parts: their read-ahead.
 const PARTS_WORK_UNITS: usize = 1 << 17;
 /// A row found through an index costs as much as 200 rows of a scan of arrays.
@@ -273,26 +271,32 @@ impl<'a> AdaptiveRun<'a> {
         if can_change {
             threshold = MIN_WORK_UNITS.saturating_sub(self.estimate_scan_work());
         }
-        // A query that mostly waits for the store pays in time. That of a small one does not count.
-        let mut large_since: Option<Instant> = None;
-        let get_work = |large_since: Option<Instant>| {
-            let elapsed_ms = large_since.map_or(0, |start| start.elapsed().as_millis() as usize);
+        // The waits of a small query do not count.
+        let mut waits: Option<StoreWaits> = None;
+        let get_work = |waits: &Option<StoreWaits>| {
             (execution.state.scheduler.get_total_work() - start_work)
-                .max(elapsed_ms * WORK_UNITS_PER_MS)
+                .max(waits.as_ref().map_or(0, StoreWaits::get_work_units))
         };
         loop {
-            if get_work(large_since) >= threshold {
+            if get_work(&waits) >= threshold {
                 if candidate.is_some() {
                     return Ok(candidate);
                 }
                 candidate = self.create_candidate();
                 threshold = candidate.as_ref().map_or(usize::MAX, |it| self.compute_threshold(it));
-                large_since = candidate.is_some().then(Instant::now);
+                waits = candidate.is_some().then(StoreWaits::default);
                 continue;
             }
-            let poll_row = poll_fn(|context| match rows.poll_next_unpin(context) {
-                Poll::Pending if get_work(large_since) >= threshold => Poll::Ready(None),
-                poll => poll.map(Some),
+            let poll_row = poll_fn(|context| {
+                waits.iter_mut().for_each(StoreWaits::end_wait);
+                match rows.poll_next_unpin(context) {
+                    Poll::Pending if get_work(&waits) >= threshold => Poll::Ready(None),
+                    Poll::Pending => {
+                        waits.iter_mut().for_each(|it| it.begin_wait(&execution.state.scheduler));
+                        Poll::Pending
+                    }
+                    poll => poll.map(Some),
+                }
             });
             match poll_row.await {
                 Some(Some(Ok(row))) => match self.emit_row(row, &mut replay).await {
@@ -314,7 +318,7 @@ impl<'a> AdaptiveRun<'a> {
             return Err(self.take_batch_error());
         }
         if let Some(candidate) = candidate {
-            candidate.loader.record_work(&candidate.program.requirements, get_work(large_since));
+            candidate.loader.record_work(&candidate.program.requirements, get_work(&waits));
         }
         Ok(None)
     }

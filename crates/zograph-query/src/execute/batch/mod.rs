@@ -18,6 +18,7 @@ mod scan;
 mod search;
 mod sides;
 mod sort;
+mod store_waits;
 
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -1,9 +1,14 @@
 //! Random queries that are large enough to change their form in mid-result, or to take several passes.
 
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::json;
+use tokio::time::sleep;
 use zograph_query::{ExecutionMode, Limits};
 
 use crate::harness::Session;
@@ -86,4 +91,29 @@ async fn random_aggregations_in_several_passes_have_the_groups_of_one_pass() {
         let actual = session.run_in_batches(&query).await.map(|rows| json!(rows));
         assert_eq!(actual, Ok(expected), "{key}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_aggregation_that_waits_for_its_thread_builds_no_arrays() {
+    let mut session = Session::create(
+        "CREATE NODE TABLE Item(id INT64 PRIMARY KEY);
+         CREATE REL TABLE Uses(FROM Item TO Item);
+         UNWIND range(1, 100000) AS i CREATE (:Item {id: i});
+         MATCH (s:Item {id: 1}), (t:Item WHERE t.id <= 15000) CREATE (s)-[:Uses]->(t);",
+    )
+    .await;
+    session.set_batch_mode(ExecutionMode::Adaptive);
+    let query = "MATCH (s:Item {id: 1})-[:Uses]->(t) RETURN sum(t.id % 7)";
+    let mut operators = pin!(session.list_batch_operators(query));
+    let mut poll_count = 0;
+    let operators = loop {
+        poll_count += 1;
+        match futures::poll!(&mut operators) {
+            Poll::Ready(operators) => break operators,
+            Poll::Pending if poll_count < 10 => sleep(Duration::from_millis(500)).await,
+            Poll::Pending => break operators.await,
+        }
+    };
+    assert!(poll_count > 2, "the query took {poll_count} time slices");
+    assert_eq!(operators, [""; 0]);
 }

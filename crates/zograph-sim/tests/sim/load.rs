@@ -2,25 +2,53 @@
 
 use zograph_sim::load::ScenarioName::{self, *};
 
-fn check_limits(name: ScenarioName, is_control: bool, seed: u64) {
+/// A change of the schedule acts as a new seed, and some known issues show on one seed in eight.
+const MAX_SEED_COUNT: u64 = 40;
+
+const COMMIT_LIMITS: &str = "of Commit in";
+const LOOKUP_LIMITS: &str = "of Lookup in";
+
+/// Fails for a wrong answer or a lost commit, and otherwise returns the missed limits.
+fn list_missed_limits(name: ScenarioName, is_control: bool, seed: u64) -> Vec<String> {
     let report = name.create_scenario(is_control, None).run_seed(seed);
-    println!("{}", report.timeline);
-    assert_eq!(report.report.violations, [""; 0]);
-    assert_eq!(report.missed_limits, [""; 0]);
-    assert_ne!(report.met_limits, [""; 0]);
+    println!("seed {seed}:\n{}", report.timeline);
+    assert_eq!(report.report.violations, [""; 0], "seed {seed}");
+    assert_ne!(report.met_limits.len() + report.missed_limits.len(), 0, "seed {seed}");
+    report.missed_limits.iter().map(|limit| format!("seed {seed}: {limit}")).collect()
 }
 
 fn check_scenario(name: ScenarioName) {
-    check_limits(name, false, 0);
+    assert_eq!(list_missed_limits(name, false, 0), [""; 0]);
 }
 
 /// For a scenario that misses a limit with only some seeds.
 fn check_eight_seeds(name: ScenarioName) {
-    (0..8).for_each(|seed| check_limits(name, false, seed));
+    let missed_limits = (0..8).flat_map(|seed| list_missed_limits(name, false, seed));
+    assert_eq!(Vec::from_iter(missed_limits), [""; 0]);
 }
 
 fn check_control(name: ScenarioName) {
-    check_limits(name, true, 0);
+    assert_eq!(list_missed_limits(name, true, 0), [""; 0]);
+}
+
+/// Runs `min_seed_count` seeds, and further ones until one misses a limit. It panics with the message of
+/// an expected failure only if all are safe, and each missed limit contains one of `known_limits`.
+fn check_known_issue(
+    name: ScenarioName,
+    is_control: bool,
+    min_seed_count: u64,
+    known_limits: &[&str],
+) {
+    let mut missed_limits = Vec::new();
+    for seed in 0..MAX_SEED_COUNT {
+        if seed < min_seed_count || missed_limits.is_empty() {
+            missed_limits.extend(list_missed_limits(name, is_control, seed));
+        }
+    }
+    let (known, unknown): (Vec<_>, Vec<_>) = (missed_limits.into_iter())
+        .partition(|limit| known_limits.iter().any(|pattern| limit.contains(pattern)));
+    assert_eq!(unknown, [""; 0]);
+    assert!(known.is_empty(), "only known limits are missed: {known:#?}");
 }
 
 #[test]
@@ -34,9 +62,9 @@ fn exit_of_the_committer_delays_requests_briefly() {
 }
 
 #[test]
-#[should_panic(expected = "of Lookup in")]
+#[should_panic(expected = "only known limits are missed")]
 fn graceful_exit_delays_no_read_for_long() {
-    check_eight_seeds(CommitterExit);
+    check_known_issue(CommitterExit, false, 8, &[LOOKUP_LIMITS]);
 }
 
 #[test]
@@ -85,15 +113,15 @@ fn latency_is_normal_soon_after_a_brownout() {
 }
 
 #[test]
-#[should_panic(expected = "of Lookup in")]
+#[should_panic(expected = "only known limits are missed")]
 fn latency_is_normal_soon_after_a_restart_under_reads() {
-    check_scenario(RestartUnderReads);
+    check_known_issue(RestartUnderReads, false, 1, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
 }
 
 #[test]
-#[should_panic(expected = "of Lookup in")]
+#[should_panic(expected = "only known limits are missed")]
 fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
-    (0..8).for_each(|seed| check_limits(RestartUnderReads, true, seed));
+    check_known_issue(RestartUnderReads, true, 8, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
 }
 
 #[test]
@@ -107,9 +135,9 @@ fn heavy_reads_are_fast_without_a_failover() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
+#[should_panic(expected = "only known limits are missed")]
 fn failover_is_fast_after_the_loss_of_the_three_busiest_servers() {
-    check_scenario(BusiestServersKill);
+    check_known_issue(BusiestServersKill, false, 1, &[COMMIT_LIMITS]);
 }
 
 #[test]
@@ -118,9 +146,9 @@ fn failover_is_fast_on_shared_cores() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
+#[should_panic(expected = "only known limits are missed")]
 fn branch_recovers_from_a_failover_under_early_resends() {
-    check_eight_seeds(RetryStorm);
+    check_known_issue(RetryStorm, false, 8, &[COMMIT_LIMITS]);
 }
 
 #[test]
@@ -149,9 +177,9 @@ fn consecutive_large_commits_do_not_block_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "the limit is")]
+#[should_panic(expected = "only known limits are missed")]
 fn large_answers_delay_neither_commits_nor_lookups() {
-    check_eight_seeds(LargeAnswers);
+    check_known_issue(LargeAnswers, false, 8, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
 }
 
 #[test]
@@ -175,9 +203,9 @@ fn commit_rate_survives_a_failover_at_twice_the_ceiling() {
 }
 
 #[test]
-#[should_panic(expected = "of Commit in")]
+#[should_panic(expected = "only known limits are missed")]
 fn commit_rate_survives_a_failover_at_ten_times_the_ceiling() {
-    check_scenario(TenfoldOverload);
+    check_known_issue(TenfoldOverload, false, 1, &[COMMIT_LIMITS]);
 }
 
 #[test]

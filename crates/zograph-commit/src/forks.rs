@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zograph_store::boxed_future;
 use zograph_table::FileNamer;
 
@@ -28,6 +28,11 @@ const MAX_RETRY_COUNT: usize = 8;
 /// Hedges and probes save a fork less than this time, so one that has queued for longer sends none.
 const MAX_URGENT_WAIT: Duration = Duration::from_millis(100);
 
+fn create_wait_error() -> Error {
+    let message = format!("the fork waited {FORK_ADMISSION_TIMEOUT:?} for other forks");
+    Error::new(ErrorCode::Throttled, message)
+}
+
 impl Branch {
     /// Waits until this branch may be created. Both this process and the committer of `main`, which
     /// every creation needs, pace the forks; a committer that does not answer paces none.
@@ -44,8 +49,7 @@ impl Branch {
             }
         };
         if timeout(FORK_ADMISSION_TIMEOUT, admission).await.is_err() {
-            let message = format!("the fork waited {FORK_ADMISSION_TIMEOUT:?} for other forks");
-            return Err(Error::new(ErrorCode::Throttled, message));
+            return Err(create_wait_error());
         }
         self.0.heads.has_queued_creation.store(start.elapsed() > MAX_URGENT_WAIT, Relaxed);
         Ok(fork)
@@ -215,8 +219,10 @@ impl Branch {
         version: u64,
         keys: &[RowKey],
     ) -> Result<Arc<ForkPoint>> {
+        let deadline = Instant::now() + FORK_ADMISSION_TIMEOUT;
         let snapshot = self.get_exact_snapshot(Some(version)).await?;
-        let mut deltas = self.0.fork_points.named_version.lock().await;
+        let deltas = timeout_at(deadline, self.0.fork_points.named_version.lock()).await;
+        let mut deltas = deltas.map_err(|_| create_wait_error())?;
         self.build_fork_point(&snapshot, keys, &mut deltas).await
     }
 

@@ -1,11 +1,14 @@
 //! Reconstructs an earlier version with exactly the layers that it had at its position.
 //!
-//! No cache holds such a snapshot, so it has its own reservation. The replays of a branch run one at
-//! a time, and concurrent callers of one version share the result.
+//! No cache holds such a snapshot, so it has its own reservation. Concurrent callers of one version
+//! share the result.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
 use zograph_store::boxed_future;
 use zograph_table::MemoryClass;
 
@@ -19,18 +22,19 @@ const MAX_SMALL_BYTES: usize = 256 << 10;
 
 /// The version, the position at which its range starts, and that of the pin that retains it.
 type ReplayKey = (u64, u64, Option<u64>);
-type LastReplay = tokio::sync::Mutex<Option<(ReplayKey, Snapshot)>>;
+type SharedReplay = OnceCell<Snapshot>;
 
-/// The last result, which exists only while a caller runs or waits.
+/// A result exists only while one of its callers runs or waits.
 #[derive(Default)]
-pub(super) struct SharedReplay(Mutex<Weak<LastReplay>>);
+pub(super) struct SharedReplays(Mutex<BTreeMap<ReplayKey, Weak<SharedReplay>>>);
 
-impl SharedReplay {
-    fn join_callers(&self) -> Arc<LastReplay> {
-        let mut current = self.0.lock();
-        let last_replay = current.upgrade().unwrap_or_default();
-        *current = Arc::downgrade(&last_replay);
-        last_replay
+impl SharedReplays {
+    fn join_callers(&self, key: ReplayKey) -> Arc<SharedReplay> {
+        let mut replays = self.0.lock();
+        replays.retain(|_, replay| replay.strong_count() > 0);
+        let replay = replays.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        replays.insert(key, Arc::downgrade(&replay));
+        replay
     }
 }
 
@@ -42,16 +46,14 @@ impl Reader {
             return Ok(latest.get_exact_snapshot());
         };
         let replay = async {
-            let last_replay = self.exact_replay.join_callers();
+            let start = Instant::now();
             let (range, pinned_position) = self.locate_version(&latest, version).await?;
             let key = (version, range.get_base_position(), pinned_position);
-            let mut last_replay = last_replay.lock().await;
-            let snapshot = match last_replay.take().filter(|(other, _)| *other == key) {
-                Some((_, snapshot)) => snapshot,
-                None => self.replay_exactly(&range, version, pinned_position).await?,
+            let run_replay = async || {
+                let _permit = self.replay_queue.acquire_permit(&self.scope, version, start).await?;
+                self.replay_exactly(&range, version, pinned_position).await
             };
-            *last_replay = Some((key, snapshot.clone()));
-            Ok(snapshot)
+            self.exact_replays.join_callers(key).get_or_try_init(run_replay).await.cloned()
         };
         self.scope.limit_read_time(replay).await
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
+use tokio::time::Instant;
 use zograph_store::{StoreError, boxed_future};
 use zograph_table::{KeyRange, OwnerId};
 
@@ -59,17 +60,18 @@ impl Reader {
     }
 
     async fn load_snapshot(&self, version: u64) -> Result<Snapshot> {
+        let start = Instant::now();
         let latest = self.view.read_latest_state().await?;
         if let Some(snapshot) = latest.snapshot.rewind(version) {
             return Ok(snapshot);
         }
         let (range, _) = self.locate_version(&latest, version).await?;
-        let _guard = self.history_lock.lock().await;
         let lock = self.scope.context.history.get_range_lock(self.get_range_key(&range));
         let _range_guard = lock.lock().await;
         if let Some(snapshot) = self.find_cached_snapshot(version) {
             return Ok(snapshot);
         }
+        let _permit = self.replay_queue.acquire_permit(&self.scope, version, start).await?;
         let (snapshot, _) = self.replay_range(&range, version).await?;
         self.check_version(snapshot.rewind(version), version)
     }

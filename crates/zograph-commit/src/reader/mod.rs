@@ -3,11 +3,13 @@
 mod commits;
 mod exact;
 mod history;
+mod replay_queue;
 
 use std::sync::Arc;
 
 pub use commits::Commit;
-use exact::SharedReplay;
+use exact::SharedReplays;
+use replay_queue::ReplayQueue;
 
 use crate::context::BranchScope;
 use crate::heads::HeadTracker;
@@ -20,9 +22,8 @@ pub(crate) struct Reader {
     peers: Arc<PeerClient>,
     log: Arc<LogReader>,
     view: Arc<View>,
-    /// Held while an earlier version is reconstructed, so that concurrent readers share the work.
-    history_lock: tokio::sync::Mutex<()>,
-    exact_replay: SharedReplay,
+    replay_queue: ReplayQueue,
+    exact_replays: SharedReplays,
 }
 
 impl Reader {
@@ -32,7 +33,7 @@ impl Reader {
         log: Arc<LogReader>,
         view: Arc<View>,
     ) -> Arc<Self> {
-        let (scope, (history_lock, exact_replay)) = (heads.scope.clone(), Default::default());
-        Arc::new(Self { scope, heads, peers, log, view, history_lock, exact_replay })
+        let (scope, (replay_queue, exact_replays)) = (heads.scope.clone(), Default::default());
+        Arc::new(Self { scope, heads, peers, log, view, replay_queue, exact_replays })
     }
 }

@@ -12,6 +12,7 @@ mod layers;
 mod light_clients;
 mod memory;
 mod names;
+mod old_versions;
 mod overload;
 mod probes;
 mod protocol;

@@ -7,6 +7,9 @@ import time
 import pytest
 
 from support import (
+    BINARY,
+    STORE_URL,
+    Service,
     check_behavior,
     compute_percentile,
     create_table,
@@ -65,3 +68,18 @@ async def test_simultaneous_forks_do_not_delay_commits(cluster):
         f"{describe_responses(commits)}; before: {describe_responses(earlier_commits[100:])}",
     )
     await forks
+
+
+async def test_idle_connections_yield_their_descriptors_to_new_ones(cluster):
+    """The inherited descriptors stand for the connections of peers, which no table counts."""
+    await cluster.start_emulator()
+    script = 'ulimit -n 256; for _ in {1..120}; do exec {file}</dev/null; done; exec "$@"'
+    arguments = ("-c", script, "bash", BINARY, "serve", "--store", STORE_URL, "--threads", 1)
+    server = await cluster.start_service(Service, *arguments, binary="bash")
+    for index in range(180):
+        reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+        cluster.resources.callback(writer.close)
+        writer.write(b"GET /readyz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        status_line = await asyncio.wait_for(reader.readline(), 30)
+        assert b" 200 " in status_line, f"connection {index}: {status_line}"
+    await server.commit_mutations(create_table("Item"))

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -51,6 +53,8 @@ struct ConnectionTable {
     capacity: Arc<Semaphore>,
     /// By order of arrival, the tokens that close a connection after its current requests.
     close_tokens: Mutex<BTreeMap<u64, CancellationToken>>,
+    /// The process's limit of open files, which connections of peers and to the store also count in.
+    file_limit: u64,
 }
 
 impl ConnectionTable {
@@ -66,6 +70,18 @@ impl ConnectionTable {
             }
             sleep(EVICTION_INTERVAL).await;
         }
+    }
+
+    /// Keeps a quarter of `file_limit` free. A new `descriptor` has the lowest free number, so all
+    /// below it are in use. `None` stands for a failed `accept`.
+    fn release_descriptors(&self, descriptor: Option<u64>) {
+        if descriptor.is_some_and(|number| number < self.file_limit / 4 * 3) {
+            return;
+        }
+        let mut close_tokens = self.close_tokens.lock();
+        // The next connection reuses one number. The newest connections may not have sent a request yet.
+        let count = (close_tokens.len() as u64).saturating_sub(self.file_limit / 8).min(2);
+        (0..count).filter_map(|_| close_tokens.pop_first()).for_each(|(_, token)| token.cancel());
     }
 }
 
@@ -109,9 +125,12 @@ impl Frontend {
         let table = Arc::new(ConnectionTable {
             capacity: Arc::new(Semaphore::new(max_connection_count)),
             close_tokens: Mutex::default(),
+            file_limit: getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
         });
         for connection_id in 0u64.. {
-            let (socket, address) = match listener.accept().await {
+            let result = listener.accept().await;
+            table.release_descriptors(result.as_ref().ok().map(|it| it.0.as_raw_fd() as u64));
+            let (socket, address) = match result {
                 Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");

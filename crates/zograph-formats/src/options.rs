@@ -79,4 +79,8 @@ pub struct ReadOptions {
     /// CSV: by default `double`, but a record whose quotes may also be text is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub quoting: Option<Quoting>,
+    /// CSV: the file is part of an export, so quotes enclose fields. 1 is the form of 0.1.0, which had
+    /// no default escape, and 2 is the later one. A retry under the same write ID need not repeat it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub export_version: Option<u8>,
 }

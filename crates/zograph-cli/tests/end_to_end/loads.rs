@@ -298,3 +298,17 @@ async fn a_csv_export_of_release_1_loads_unchanged() {
         assert_eq!(response["rows"], json!([[expected_text], ["a\n3,b"]]));
     }
 }
+
+#[tokio::test]
+async fn the_load_of_an_export_has_the_digest_that_earlier_releases_gave_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let run = async |arguments: &str, input: &str| {
+        run_in(directory.path(), ["--store", "store"], arguments, input).await
+    };
+    run("query", "CREATE NODE TABLE Item(id INT64 PRIMARY KEY)").await.into_text();
+    run("export copy --format csv", "").await.into_text();
+    // They sent the same options for the directory as this command does.
+    run("load --write-id w --format csv Item=copy/Item.csv", "").await.into_text();
+    let output = run("load --write-id w --json copy", "").await.into_text();
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&output).unwrap()["replayed"], true);
+}

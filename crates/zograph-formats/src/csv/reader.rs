@@ -49,7 +49,8 @@ impl CsvReader {
             text.skip_line()?;
         }
         let (terminator, trim) = (text.terminator, target.options.trim);
-        let is_quoting_known = target.options.quoting.is_some();
+        let is_quoting_known =
+            target.options.quoting.is_some() || target.options.export_version.is_some();
         let quoting = target.options.quoting.unwrap_or(Quoting::Double);
         let dialect = Dialect { delimiter: delimiter.unwrap_or(b','), terminator, trim, quoting };
         let positions = (0..target.table.columns.len()).map(Some).collect();
@@ -147,7 +148,8 @@ impl Layout {
     }
 
     fn unescape_text<'a>(&self, text: &'a str) -> &'a str {
-        let ReadOptions { escape_formulas, exact_text, .. } = self.target.options;
+        let ReadOptions { escape_formulas, exact_text, export_version, .. } = self.target.options;
+        let exact_text = exact_text || export_version == Some(1);
         FormulaEscape { escape_formulas, exact_text }.unescape_text(text)
     }
 

@@ -79,10 +79,14 @@ impl LoadWrite {
     pub(super) fn new(
         database: &Database,
         mut options: WriteOptions,
-        identity: LoadIdentity,
+        mut identity: LoadIdentity,
         guards: MutationBatch,
     ) -> Result<Self> {
         identity.check_input_count()?;
+        // The digests that earlier releases have stored for the load of an export lack this option.
+        if let LoadIdentity::Tables(inputs, _) = &mut identity {
+            inputs.iter_mut().for_each(|(_, options)| options.export_version = None);
+        }
         options.write_id.get_or_insert_with(|| database.generate_write_id());
         options.validate()?;
         let has_guards = guards != MutationBatch::default();

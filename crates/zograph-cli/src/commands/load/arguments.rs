@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 use zograph::load::{
     DuplicatePolicy, Format, Input, LoadContent, LoadMode, LoadOptions, LoadRequest, LoadResources,
-    Quoting, ReadOptions, ScipOptions, Source, WriteOptions,
+    Quoting, ReadOptions, ScipOptions, Source,
 };
 use zograph::{Error, ErrorCode, Precondition, Value, parse_exact_json};
 
@@ -172,6 +172,7 @@ impl ReadArguments {
             trim: self.trim,
             escape_formulas: self.escape_formulas,
             exact_text: self.exact_text,
+            export_version: None,
         }
     }
 }
@@ -200,15 +201,7 @@ fn parse_inputs(
     let mut inputs = Vec::new();
     for argument in arguments {
         if Path::new(argument).is_dir() {
-            let (files, WriteOptions { format, escape_formulas, exact_text }) =
-                list_exported_files(Path::new(argument), resources)?;
-            let options = ReadOptions {
-                format: Some(format),
-                quoting: (format == Format::Csv).then_some(Quoting::Double),
-                escape_formulas,
-                exact_text,
-                ..options.clone()
-            };
+            let (files, options) = list_exported_files(Path::new(argument), options, resources)?;
             for (table, path) in files {
                 inputs.push((table, create_input(&path, options.clone())?));
             }

@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use zograph::load::{
-    ExportRequest, ExportSummary, Format, Input, LoadResources, TableExporter, WriteOptions,
+    ExportRequest, ExportSummary, Format, Input, LoadResources, ReadOptions, TableExporter,
+    WriteOptions,
 };
 use zograph::{
     Error, ErrorCode, IndexInfo, Mutation, ReadOperation, ReadRequest, ReadResponse,
@@ -125,11 +126,12 @@ fn check_row_count(
     )))
 }
 
-/// Returns the tables and files of an export, and the options that it was written with.
+/// Returns the tables and files of an export, and `options` with those that it was written with.
 pub(super) fn list_exported_files(
     directory: &Path,
+    options: &ReadOptions,
     resources: &LoadResources,
-) -> Result<(Vec<(String, PathBuf)>, WriteOptions)> {
+) -> Result<(Vec<(String, PathBuf)>, ReadOptions)> {
     let path = directory.join(MANIFEST_NAME);
     let manifest = fs::read(&path).and_then(|text| Ok(serde_json::from_slice::<Manifest>(&text)?));
     let manifest = manifest.map_err(|error| {
@@ -148,8 +150,14 @@ pub(super) fn list_exported_files(
         files.push((table, path));
     }
     let Manifest { format, escape_formulas, exact_text, .. } = manifest;
-    let exact_text = exact_text.unwrap_or(format == Format::Csv);
-    Ok((files, WriteOptions { format, escape_formulas, exact_text }))
+    let options = ReadOptions {
+        format: Some(format),
+        escape_formulas,
+        exact_text: exact_text.unwrap_or_default(),
+        export_version: (format == Format::Csv).then_some(if exact_text.is_some() { 2 } else { 1 }),
+        ..options.clone()
+    };
+    Ok((files, options))
 }
 
 /// Returns the definitions of all tables, nodes first, their indexes, and the version that has them.

@@ -25,7 +25,7 @@ mod value;
 pub use alter::MAX_INLINE_INDEX_ROWS;
 pub use checkpoint::Checkpoint;
 pub use engine::{Engine, EngineOptions, Environment, QueryOutput, Statement};
-pub use execute::{ExecutionMode, RowBatch};
+pub use execute::{ExecutionMode, RowBatch, SharedScheduler};
 pub use function::procedure::{Procedure, ProcedureBody};
 pub use limits::Limits;
 pub use memory::measure_rows;

@@ -21,6 +21,7 @@ mod ranges;
 mod reach;
 mod read_queue;
 mod regex_match;
+mod request;
 mod result;
 mod scan;
 mod scheduler;
@@ -42,9 +43,10 @@ pub(crate) use job::JobRun;
 use join::JoinTables;
 use parking_lot::Mutex;
 use profile::Profiler;
-use read_queue::Ticket;
 pub(crate) use read_queue::{QueueEntry, ReadQueue, TICKET};
 use regex::Regex;
+pub use request::SharedScheduler;
+use request::find_shared_scheduler;
 use result::ResultBuilder;
 use scheduler::Scheduler;
 pub use sink::RowBatch;
@@ -67,7 +69,7 @@ type Rows<'a> = Items<'a, Row>;
 pub(crate) struct State {
     parameters: Vec<Value>,
     memory: Arc<Memory>,
-    scheduler: Scheduler,
+    scheduler: Arc<Scheduler>,
     seed: u64,
     random_count: AtomicU64,
     /// The most recently compiled regular expressions.
@@ -108,7 +110,7 @@ impl State {
         Self {
             parameters,
             memory: memory.into(),
-            scheduler: Scheduler::default(),
+            scheduler: find_shared_scheduler().unwrap_or_default(),
             seed,
             random_count: AtomicU64::new(0),
             patterns: Mutex::default(),
@@ -128,13 +130,9 @@ impl State {
 
     /// Returns the state of a worker of this run, which shares its memory limit.
     fn fork(&self) -> Self {
-        Self::new(
-            self.parameters.clone(),
-            Arc::clone(&self.memory),
-            self.seed,
-            None,
-            self.start_time_ms,
-        )
+        let (parameters, memory) = (self.parameters.clone(), Arc::clone(&self.memory));
+        let state = Self::new(parameters, memory, self.seed, None, self.start_time_ms);
+        Self { scheduler: Arc::default(), ..state }
     }
 
     pub(crate) fn take_profile(self) -> Option<RunProfile> {
@@ -149,13 +147,12 @@ impl State {
         graph: &mut Graph<'_>,
         limits: Limits,
     ) -> Result<Vec<Vec<Value>>> {
-        // The committer orders the writes.
-        let tables =
-            limits.counts_queueing.then(|| graph.transaction().snapshot().tables().clone());
+        let tables = graph.transaction().snapshot().tables().clone();
         let query = std::pin::pin!(self.run_branches(plan, graph, limits));
-        let Some(tables) = tables else { return self.scheduler.run_query(limits, query).await };
-        let ticket = Ticket::new(move || crate::columnar::get_read_queue(&tables));
-        self.scheduler.run_read(limits, Arc::new(ticket), query).await
+        match find_shared_scheduler() {
+            Some(_) => query.await,
+            None => self.scheduler.run_request(tables, limits, query).await,
+        }
     }
 
     async fn run_branches(

@@ -118,3 +118,33 @@ async fn waiting_server_answers_503_and_a_denied_one_fails() {
     });
     server.unwrap().serve_until(async { drop(get_readiness().await.into_success()) }).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
+    let query = json!({"query": "MERGE (f:File {path: '1'}) SET f.size = 1"});
+    for (path, request) in
+        [("/v1/transaction", json!({"statements": [query]})), ("/v1/query", query)]
+    {
+        let (writer, backend) = open_service().await;
+        for query in [
+            "CREATE NODE TABLE File(path STRING PRIMARY KEY, size INT64)",
+            "UNWIND range(1, 20000) AS size CREATE (:File {path: toString(size), size: size})",
+        ] {
+            call_service(&writer, "/v1/query", json!({ "query": query }), None)
+                .await
+                .into_success();
+        }
+        writer.get_database().node().get_branch("main").unwrap().checkpoint().await.unwrap();
+        writer.close().await;
+        let store = Store::new(backend.clone(), Runtime::seeded(2));
+        let service = Service::open(store, ServiceOptions::default()).await.unwrap();
+        call_service(&service, "/v1/commit", json!({"mutations": []}), None).await.into_success();
+        backend.set_failing_prefix(Some("data/"));
+        let end_outage = async {
+            sleep(Duration::from_secs(6)).await;
+            backend.set_failing_prefix(None);
+        };
+        let (reply, ()) = tokio::join!(call_service(&service, path, request, None), end_outage);
+        assert!(matches!(reply.status, 200 | 503), "{reply:?}");
+    }
+}

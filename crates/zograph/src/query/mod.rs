@@ -89,11 +89,23 @@ fn convert_output(output: QueryOutput, typed_results: bool) -> StoredResult {
     StoredResult(output.columns, rows.collect(), types)
 }
 
-/// Reserves the memory of a read's result rows, which take `row_bytes`. They have outlived the
+/// Like [`convert_output`], without blocking the thread for a result of many rows.
+async fn convert_large_output(
+    output: QueryOutput,
+    typed_results: bool,
+    runtime: &Runtime,
+) -> StoredResult {
+    match output.rows.len() {
+        ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
+        _ => runtime.run_blocking(move || convert_output(output, typed_results)).await,
+    }
+}
+
+/// Raises `reservation` to the memory of a read's result rows, which take `row_bytes`. They have outlived the
 /// reservation of their query, and their JSON values share nothing.
-fn reserve_result(row_bytes: usize) -> Result<()> {
+fn reserve_result(reservation: &mut ResponseReservation, row_bytes: usize) -> Result<()> {
     if row_bytes >= MIN_RESERVED_RESULT_BYTES {
-        ResponseReservation::default().reserve_total(2 * row_bytes)?;
+        reservation.reserve_total(2 * row_bytes)?;
     }
     Ok(())
 }
@@ -129,12 +141,9 @@ async fn run_read_query(
     let output = ENGINE
         .execute(statement, parameters, &mut graph, Limits::READ, runtime.generate_u64())
         .await?;
-    reserve_result(measure_rows(&output.rows))?;
-    let typed_results = request.typed_results;
-    let StoredResult(columns, rows, column_types) = match output.rows.len() {
-        ..=MAX_INLINE_RESULT_ROWS => convert_output(output, typed_results),
-        _ => runtime.run_blocking(move || convert_output(output, typed_results)).await,
-    };
+    reserve_result(&mut ResponseReservation::default(), measure_rows(&output.rows))?;
+    let StoredResult(columns, rows, column_types) =
+        convert_large_output(output, request.typed_results, &runtime).await;
     Ok(QueryResponse {
         version,
         columns,

@@ -1,19 +1,19 @@
 //! The payload of a transaction, and the run of its statements.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value as Json, json};
-use tokio::time::Instant;
-use zograph_commit::{Error, ErrorCode, Result};
+use zograph_commit::{Error, ErrorCode, HeldMemory, Result};
 use zograph_graph::{Graph, check_expected_version};
-use zograph_query::{Environment, Limits, measure_rows};
-use zograph_store::{boxed_future, read_queued_duration};
+use zograph_query::{Environment, Limits, SharedScheduler, measure_rows};
+use zograph_store::boxed_future;
 use zograph_table::TreeId;
 
 use super::expected_rows::RowDigest;
 use crate::query::payload::StatementRequest;
-use crate::query::{ENGINE, StoredResult, convert_output, measure_json};
+use crate::query::{ENGINE, StoredResult, convert_large_output, measure_json, reserve_result};
+use crate::response_memory::ResponseReservation;
 
 /// A conflict reports the rows of its statement if they take at most this much memory.
 const MAX_REPORTED_ROW_BYTES: usize = 64 << 10;
@@ -43,6 +43,19 @@ pub(in crate::query) struct StoredResults<R = StoredResult> {
     pub(in crate::query) results: Vec<R>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(in crate::query) rows_expired: bool,
+}
+
+/// The time and the memory that the statements of one transaction share.
+struct TransactionBudget<'a> {
+    scheduler: &'a SharedScheduler,
+    /// Its `limits.result_bytes` is what the earlier statements have left.
+    environment: Environment,
+    /// The memory of the results so far.
+    result_bytes: usize,
+    /// Covers the results of a read.
+    response: ResponseReservation,
+    /// Cover the results of a write.
+    held_results: Vec<HeldMemory>,
 }
 
 /// Names the statement at `index` as the cause of `error`. The result never asks for a job.
@@ -78,47 +91,60 @@ impl TransactionPayload<'_> {
         seed: u64,
     ) -> Result<StoredResults> {
         check_expected_version(self.expected_version, graph.transaction())?;
-        let (start, earlier_queueing) = (Instant::now(), read_queued_duration());
-        let mut environment = Environment::start_now(graph, limits, seed);
-        let mut results = Vec::with_capacity(self.statements.len());
-        for (index, statement) in self.statements.iter().enumerate() {
-            let exempt_duration = match limits.counts_queueing {
-                true => Duration::ZERO,
-                false => read_queued_duration().saturating_sub(earlier_queueing),
-            };
-            environment.limits.timeout =
-                (limits.timeout + exempt_duration).saturating_sub(start.elapsed());
-            environment.seed = xxhash_rust::xxh3::xxh3_64(&environment.seed.to_le_bytes());
-            let result = self.run_statement(statement, graph, &mut environment).await;
-            results.push(result.map_err(|error| locate_error(&error, index))?);
-        }
-        Ok(StoredResults { results, rows_expired: false })
+        let (scheduler, current_index) = (SharedScheduler::default(), AtomicUsize::new(0));
+        let tables = graph.transaction().snapshot().tables().clone();
+        let environment = Environment::start_now(graph, limits, seed);
+        let mut budget = TransactionBudget {
+            scheduler: &scheduler,
+            environment,
+            result_bytes: 0,
+            response: ResponseReservation::default(),
+            held_results: Vec::new(),
+        };
+        let run = async {
+            let mut results = Vec::with_capacity(self.statements.len());
+            for (index, statement) in self.statements.iter().enumerate() {
+                current_index.store(index, Relaxed);
+                let seed = &mut budget.environment.seed;
+                *seed = xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes());
+                results.push(self.run_statement(statement, graph, &mut budget).await?);
+            }
+            Ok(StoredResults { results, rows_expired: false })
+        };
+        let result = scheduler.run_statements(tables, limits, Box::pin(run)).await;
+        result.map_err(|error| locate_error(&error, current_index.load(Relaxed)))
     }
 
-    /// Runs `statement`, and subtracts the size of its rows from the limit in `environment`.
+    /// Runs `statement`, and counts its work and its rows against `budget`.
     async fn run_statement(
         &self,
         statement: &EncodedStatement<'_>,
         graph: &mut Graph<'_>,
-        environment: &mut Environment,
+        budget: &mut TransactionBudget<'_>,
     ) -> Result<StoredResult> {
         let EncodedStatement { text, parameters_json, types_json, expected_rows } = *statement;
         let Self { typed_results, expected_version, .. } = *self;
         let request =
             StatementRequest { text, parameters_json, types_json, typed_results, expected_version };
-        let (transaction, limits) = (graph.transaction(), environment.limits);
+        let (transaction, limits) = (graph.transaction(), budget.environment.limits);
         transaction.yield_if_due(STATEMENT_WORK_UNITS).await;
         let hold_memory = |byte_count| transaction.hold_memory(byte_count);
         let bound =
             request.bind_parameters(transaction.snapshot().tables(), limits, hold_memory).await?;
         let output = ENGINE
-            .execute_in(&bound.statement, bound.get_parameters(), graph, *environment)
+            .execute_in(&bound.statement, bound.get_parameters(), graph, budget.environment)
             .await?;
-        environment.limits.result_bytes =
-            limits.result_bytes.saturating_sub(measure_rows(&output.rows));
+        let row_bytes = measure_rows(&output.rows);
+        budget.environment.limits.result_bytes = limits.result_bytes.saturating_sub(row_bytes);
+        reserve_result(&mut budget.response, budget.result_bytes + row_bytes)?;
+        let runtime = graph.transaction().snapshot().tables().store().runtime();
         let is_typed = expected_rows.is_some_and(|expected| expected.is_typed);
         let StoredResult(columns, rows, column_types) =
-            convert_output(output, typed_results || is_typed);
+            convert_large_output(output, typed_results || is_typed, runtime).await;
+        let json_bytes = rows.iter().flatten().map(measure_json).sum();
+        budget.result_bytes += json_bytes;
+        reserve_result(&mut budget.response, budget.result_bytes)?;
+        budget.held_results.push(graph.transaction().hold_memory(json_bytes)?);
         if let Some(expected) = expected_rows {
             let types = column_types.as_deref().filter(|_| is_typed);
             let holds = RowDigest::new(&rows, types, bound.statement.is_ordered())? == expected;
@@ -130,6 +156,7 @@ impl TransactionPayload<'_> {
             }
         }
         graph.finish_statement().await?;
+        budget.scheduler.finish_statement(json_bytes).await;
         Ok(StoredResult(columns, rows, column_types.filter(|_| typed_results)))
     }
 }

@@ -15,15 +15,15 @@ use zograph_query::Limits;
 use zograph_store::boxed_future;
 
 use super::payload::{QueryPayload, encode_map};
-use super::{
-    ENGINE, StoredResult, check_parameter_types, measure_json, reject_request,
-    release_parsed_request, reserve_result,
-};
+use super::{ENGINE, StoredResult, check_parameter_types, reject_request, release_parsed_request};
 use crate::forwarding::decode_json;
 use crate::limits::MAX_STATEMENT_COUNT;
 use crate::payload::{PayloadKind, decode_payload};
 use crate::write::{WriteOptions, decode_result};
 use crate::{Database, Runtime, WriteResponse};
+
+/// The statements that are parsed in about a millisecond.
+const STATEMENTS_PER_SLICE: usize = 16;
 
 /// What the receiver needs of a parsed statement. Keeping the syntax trees could take gigabytes.
 struct StatementShape {
@@ -49,6 +49,9 @@ impl TransactionRequest {
         }
         let mut shapes = Vec::with_capacity(count);
         for (index, statement) in self.statements.iter().enumerate() {
+            if (index + 1).is_multiple_of(STATEMENTS_PER_SLICE) {
+                tokio::task::yield_now().await;
+            }
             let locate = |error| locate_error(&error, index);
             check_parameter_types(&statement.parameters, &statement.parameter_types)
                 .map_err(locate)?;
@@ -111,8 +114,6 @@ async fn run_reads(payload: &[u8], snapshot: Snapshot) -> Result<TransactionResp
     let mut transaction = Transaction::read_only(snapshot);
     let mut graph = Graph::open(&mut transaction).await?;
     let stored = payload.run_statements(&mut graph, Limits::READ, seed).await?;
-    let values = stored.results.iter().flat_map(|result| &result.1).flatten();
-    reserve_result(values.map(measure_json).sum())?;
     Ok(TransactionResponse::new(version, stored))
 }
 

@@ -1,11 +1,17 @@
 //! Transactions of several statements.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use futures::future::join_all;
 use serde_json::{Value as Json, json};
 use zograph::query::TransactionResponse;
-use zograph::{Database, ErrorCode, Result};
+use zograph::{Database, Error, ErrorCode, Result, run_with_memory_budget};
 
 use super::get_rows;
+use crate::delayed_store::create_delayed_store;
 use crate::harness::{Harness, assert_error, parse, upsert, upsert_files};
 use crate::load::fixture::Cluster;
 
@@ -168,4 +174,54 @@ async fn commit_cannot_replace_a_new_table_of_owners() {
     ]);
     let result = harness.try_commit("main", mutations).await;
     assert_error(result, ErrorCode::ConstraintViolation, "owners cannot be dropped");
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_statements_share_the_time_slices_of_one_read() {
+    let harness = Harness::create(7).await;
+    harness.commit("main", upsert_files("f", 100, 1)).await;
+    let statements = list_statements(&["MATCH (f:File) WHERE f.size > 0 RETURN count(f)"; 1_000]);
+    let (mut transaction, mut poll_count) =
+        (pin!(run_statements(&harness.database, statements)), 0);
+    let count_polls = poll_fn(|context| {
+        poll_count += 1;
+        transaction.as_mut().poll(context)
+    });
+    count_polls.await.unwrap();
+    assert!(poll_count >= 50, "the transaction yielded {poll_count} times");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_of_a_statement_are_reserved_before_the_next_one_runs() {
+    let harness = Harness::create(8).await;
+    harness.commit("main", upsert_files("f", 100, 1)).await;
+    let texts = [&["MATCH (f:File) RETURN f"; 100][..], &["MATCH (f:File) RETURN f.size / 0"]];
+    let reserved_bytes = AtomicUsize::new(0);
+    let reserve_bytes = Arc::new(move |byte_count| {
+        match reserved_bytes.fetch_add(byte_count, Relaxed) + byte_count {
+            ..1_000_000 => Ok(()),
+            _ => Err(Error::new(ErrorCode::Throttled, "no memory")),
+        }
+    });
+    let transaction = run_statements(&harness.database, list_statements(&texts.concat()));
+    let result = run_with_memory_budget(reserve_bytes, transaction).await;
+    assert_error(result, ErrorCode::Throttled, "no memory");
+}
+
+#[tokio::test(start_paused = true)]
+async fn schema_statements_count_against_the_time_limit() {
+    let harness = Harness::create_in(create_delayed_store(9)).await;
+    let mut texts = Vec::new();
+    for index in 0..300 {
+        let creation = format!("CREATE NODE TABLE T{index}(id INT64 PRIMARY KEY, size INT64)");
+        let row = format!("CREATE (:T{index} {{id: 1}})");
+        run_statements(&harness.database, list_statements(&[&creation, &row])).await.unwrap();
+        // The index of each table then waits for a file of its own.
+        harness.database.node().get_branch("main").unwrap().checkpoint().await.unwrap();
+        texts.push(json!({"query": format!("CREATE INDEX ON T{index}(size)")}));
+    }
+    harness.database.close().await;
+    let result = run_statements(&harness.open_peer().await.database, texts.into()).await;
+    let error = assert_error(result, ErrorCode::LimitExceeded, "time limit of 5s");
+    assert!(error.get_details()["statement_index"].as_u64() > Some(0));
 }

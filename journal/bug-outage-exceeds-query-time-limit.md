@@ -1,0 +1,14 @@
+# A store outage made a one-row write query `limit_exceeded`
+
+**Found by** a model tester of the core.
+
+**How it showed.** A `MERGE` or a transaction that read an uncached row during an outage of 6 s got 413, which blamed a table scan. No client resends that.
+
+**Cause.** The 5 s of a write query include its waits for the store, and every expiry was reported as the query's fault.
+
+**Fix.** The answer is `unavailable` if the query did no work for a quarter of its limit at a stretch, and the store has returned an error meanwhile.
+Either alone would not do: a large update must still become a job on a store that fails a few requests, or that is slow.
+
+**Cost.** A write query reads the clock at each poll.
+
+**Test.** `write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit`.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, mpsc};
@@ -12,7 +11,6 @@ use zograph_store::{Runtime, boxed_future};
 
 use crate::alter::apply_schema_statement;
 use crate::bind::bind_plan;
-use crate::catalog::Catalog;
 use crate::checkpoint::Checkpoint;
 use crate::error::{Reason, Result};
 use crate::execute::{ExecutionMode, JobRun, RowBatch, RowSink, State};
@@ -25,14 +23,13 @@ use crate::parse::schema::{IndexDefinition, SchemaChange};
 use crate::parse::{Body, Mode, Syntax, parse_statement};
 use crate::plan::Plan;
 use crate::plan::explain::describe_plan;
+use crate::plan_cache::{CatalogCache, StatementPlans};
 use crate::value::Value;
 
 /// The estimated memory of all cached statements.
 const STATEMENT_CACHE_BYTES: u64 = 64 * MEBIBYTE as u64;
 /// The estimated memory of a token's share of the syntax tree and the plans.
 const BYTES_PER_TOKEN: usize = 512;
-/// The plans kept per statement: branches with different schemas run the same queries.
-const CACHED_PLAN_COUNT: usize = 4;
 /// A longer text is parsed and planned on a blocking thread, since neither step can yield.
 const MAX_INLINE_TEXT_BYTES: usize = 512;
 /// The long texts that are parsed or planned at once, so that they cannot occupy every core.
@@ -97,7 +94,7 @@ impl Environment {
 pub struct Statement {
     text: Arc<str>,
     syntax: Syntax,
-    plans: Mutex<Vec<Arc<Plan>>>,
+    plans: Arc<StatementPlans>,
 }
 
 impl Statement {
@@ -186,8 +183,7 @@ impl Weighter<Arc<str>, Arc<Statement>> for StatementWeighter {
 pub struct Engine {
     options: Arc<EngineOptions>,
     statements: Cache<Arc<str>, Arc<Statement>, StatementWeighter>,
-    /// By the address of the schema, which the catalog keeps allocated.
-    catalogs: Cache<usize, Arc<Catalog>>,
+    catalogs: CatalogCache,
     compilations: Arc<Semaphore>,
 }
 
@@ -213,7 +209,7 @@ impl Engine {
     pub fn new(options: EngineOptions) -> Self {
         Self {
             statements: Cache::with_weighter(512, STATEMENT_CACHE_BYTES, StatementWeighter),
-            catalogs: Cache::new(32),
+            catalogs: CatalogCache::new(),
             compilations: Arc::new(Semaphore::new(MAX_BLOCKING_COMPILATIONS)),
             options: Arc::new(options),
         }
@@ -228,7 +224,7 @@ impl Engine {
         let shared_text = Arc::<str>::from(text);
         let parse = move || {
             let syntax = parse_statement(&shared_text)?;
-            Ok(Arc::new(Statement { text: shared_text, syntax, plans: Mutex::default() }))
+            Ok(Arc::new(Statement { text: shared_text, syntax, plans: Arc::default() }))
         };
         let statement = self
             .run_compilation(text, runtime, parse)
@@ -407,17 +403,11 @@ impl Engine {
     async fn get_plan(&self, statement: &Arc<Statement>, graph: &Graph<'_>) -> Result<Arc<Plan>> {
         let (schema, runtime) =
             (graph.schema(), graph.transaction().snapshot().tables().store().runtime());
-        if let Some(plan) =
-            statement.plans.lock().iter().find(|plan| Arc::ptr_eq(&plan.catalog.schema, schema))
-        {
-            return Ok(Arc::clone(plan));
+        if let Some(plan) = statement.plans.find_plan(schema) {
+            return Ok(plan);
         }
-        let address = Arc::as_ptr(schema).addr();
-        let catalog = self.catalogs.get(&address).unwrap_or_else(|| {
-            let catalog = Arc::new(Catalog::new(Arc::clone(schema)));
-            self.catalogs.insert(address, Arc::clone(&catalog));
-            catalog
-        });
+        let cached_catalog = self.catalogs.get_catalog(schema, !graph.has_schema_changes());
+        let catalog = Arc::clone(&cached_catalog.catalog);
         let (shared_statement, options) = (Arc::clone(statement), Arc::clone(&self.options));
         let bind = move || match &shared_statement.syntax.body {
             Body::Query(query) => bind_plan(
@@ -430,9 +420,7 @@ impl Engine {
             Body::Schema(_) => Reason::Unsupported.fail("a schema statement has no plan"),
         };
         let plan = Arc::new(self.run_compilation(&statement.text, runtime, bind).await?);
-        let mut plans = statement.plans.lock();
-        plans.truncate(CACHED_PLAN_COUNT - 1);
-        plans.insert(0, Arc::clone(&plan));
+        cached_catalog.insert_plan(&statement.plans, Arc::clone(&plan));
         Ok(plan)
     }
 }

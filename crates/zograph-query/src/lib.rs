@@ -18,6 +18,7 @@ mod memory;
 mod parameters;
 mod parse;
 mod plan;
+mod plan_cache;
 mod result_type;
 mod types;
 mod value;

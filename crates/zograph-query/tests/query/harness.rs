@@ -52,6 +52,10 @@ impl Session {
         self.snapshot.tables().memory()
     }
 
+    pub(crate) fn get_snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
     /// Returns how often a row or a block of a run has been read.
     pub(crate) fn count_block_reads(&self) -> u64 {
         let statistics = self.snapshot.tables().get_cache_statistics();

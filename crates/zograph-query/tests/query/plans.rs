@@ -210,3 +210,17 @@ async fn a_count_of_paths_does_not_enumerate_the_last_hop() {
         assert_eq!(plan.to_string().contains("CountEdges"), is_counted, "{text}");
     }
 }
+
+#[tokio::test]
+async fn cached_plans_keep_few_schemas_allocated() {
+    let mut session = Session::create("").await;
+    let mut schemas = Vec::new();
+    for index in 0..200 {
+        session.get_rows(&format!("CREATE NODE TABLE Retained{index}(id INT64 PRIMARY KEY)")).await;
+        session.get_rows(&format!("RETURN {index}")).await;
+        schemas.push(zograph_graph::Schema::read_snapshot(session.get_snapshot()).await.unwrap());
+    }
+    // This test has one reference, and the cache of decoded schemas another.
+    let retained_count = schemas.iter().filter(|it| std::sync::Arc::strong_count(it) > 2).count();
+    assert!(retained_count <= 64, "plans retain {retained_count} schemas");
+}

@@ -6,6 +6,7 @@
 - **Cause:** An input above a sixth of class `job` is charged three fifths of the class, so that its threads never wait. No thread
   decodes an index while it is decompressed.
 - **Fix:** An index is charged only the part of its window that exceeds the load's sort buffers, which are reserved and still unused.
-- **Failed attempt:** Charging the whole window still stalled at 1024 MiB, where the buffers of the two loads hold 146 MiB.- **Still open:** An import still waits with its permit while that part does not fit, as beside those streams at 512 MiB. It
-  should be `throttled`; that was not attempted. The reservation stays, because without it each import allocates 128 MiB outside the limit.
-- **Tests:** `scip_index_is_charged_only_its_window`, and the expected failure `scip_index_is_throttled_if_its_window_does_not_fit`.
+- **Failed attempt:** Charging the whole window still stalled at 1024 MiB, where the buffers of the two loads hold 146 MiB.
+- **Second fix:** An import still waited with its permit while that part did not fit, as beside those streams at 512 MiB. It is now `throttled`, and its client
+  starts it again. The reservation stays, because without it each import allocates 128 MiB outside the limit.
+- **Tests:** `scip_index_is_charged_only_its_window`, `scip_index_is_throttled_if_its_window_does_not_fit`.

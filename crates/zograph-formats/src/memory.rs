@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use zograph_commit::{Error, ErrorCode, Result};
 use zograph_graph::limits::MAX_ROW_BYTES;
 use zograph_graph::{ColumnType, ScalarType, TableSchema, Value};
 use zograph_table::{MemoryBudget, MemoryClass};
@@ -122,35 +123,54 @@ impl DecodeMemory {
         if byte_count <= MAX_SMALL_INPUT_BYTES {
             return None;
         }
-        let (byte_count, mut usage) = (byte_count.min(self.limit_bytes), self.usage.lock());
-        loop {
-            let thread_bytes = usage.reserved_bytes;
-            // The inputs of any number of loads must leave half of the class to the latest one.
-            let other_job_bytes =
-                self.budget.get_used_bytes(MemoryClass::Job) - usage.charge.get_byte_count();
-            if usage.input_bytes.is_none()
-                && other_job_bytes <= usage.half_class_bytes
-                && self.has_room(&usage, byte_count, thread_bytes)
-            {
-                usage.input_bytes = Some(byte_count);
-                if usage.try_resize(thread_bytes) {
-                    return Some(InputReservation(self.clone()));
-                }
-                usage.input_bytes = None;
-            }
+        let mut usage = self.usage.lock();
+        while !self.try_open_input(&mut usage, byte_count.min(self.limit_bytes)) {
             self.released.wait_for(&mut usage, BUDGET_POLL_INTERVAL);
         }
+        Some(InputReservation(self.clone()))
+    }
+
+    /// Makes `byte_count` the bytes of the large input, and returns whether they were free.
+    fn try_open_input(&self, usage: &mut Usage, byte_count: usize) -> bool {
+        let thread_bytes = usage.reserved_bytes;
+        // The inputs of any number of loads must leave half of the class to the latest one.
+        let other_job_bytes =
+            self.budget.get_used_bytes(MemoryClass::Job) - usage.charge.get_byte_count();
+        if usage.input_bytes.is_some()
+            || other_job_bytes > usage.half_class_bytes
+            || !self.has_room(usage, byte_count, thread_bytes)
+        {
+            return false;
+        }
+        usage.input_bytes = Some(byte_count);
+        if !usage.try_resize(thread_bytes) {
+            usage.input_bytes = None;
+        }
+        usage.input_bytes.is_some()
     }
 
     /// Like [`Self::reserve_input`], but charges only the part of `byte_count` that exceeds
     /// `idle_buffer_bytes`. No thread may use this pool or those buffers while the input is open.
+    ///
+    /// Only other requests can be in its way, so it fails with `Throttled` instead of blocking.
     pub(crate) fn reserve_input_without_threads(
         &self,
         byte_count: usize,
         idle_buffer_bytes: usize,
-    ) -> Option<InputReservation> {
+    ) -> Result<Option<InputReservation>> {
         let charged_bytes = byte_count.saturating_sub(idle_buffer_bytes).min(self.limit_bytes);
-        Self::new(charged_bytes, &self.budget).reserve_input(charged_bytes)
+        if charged_bytes <= MAX_SMALL_INPUT_BYTES {
+            return Ok(None);
+        }
+        let pool = Self::new(charged_bytes, &self.budget);
+        if pool.try_open_input(&mut pool.usage.lock(), charged_bytes) {
+            return Ok(Some(InputReservation(pool.clone())));
+        }
+        let message = format!(
+            "the memory of the process is in use: class job cannot reserve {charged_bytes} bytes for \
+             a zstd window"
+        );
+        Err(Error::new(ErrorCode::Throttled, message))
     }
 
     /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.

@@ -83,8 +83,9 @@ impl ZstdReader {
                 self.reservation = memory.reserve_input(window_bytes as _)
             }
             LargeWindowPolicy::ReserveWindowOnly { memory, idle_buffer_bytes } => {
-                self.reservation =
-                    memory.reserve_input_without_threads(window_bytes as _, *idle_buffer_bytes)
+                self.reservation = memory
+                    .reserve_input_without_threads(window_bytes as _, *idle_buffer_bytes)
+                    .map_err(io::Error::other)?
             }
             LargeWindowPolicy::Reject if window_bytes > MAX_SMALL_INPUT_BYTES as u64 => {
                 return Err(io::Error::other(format!(

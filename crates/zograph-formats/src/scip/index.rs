@@ -68,8 +68,8 @@ pub struct ScipIndex {
 
 impl ScipIndex {
     /// Lists the documents. `repository` defaults to the last component of the project root.
-    /// Neither that list nor any document may need more than all of `memory`. Blocks until `memory`
-    /// has room for the part of a zstd window that exceeds `idle_buffer_bytes`, which the caller has
+    /// Neither that list nor any document may need more than all of `memory`. It is `Throttled` unless
+    /// `memory` has room for the part of a zstd window that exceeds `idle_buffer_bytes`, which the caller has
     /// reserved and does not use during this call.
     pub fn open(
         input: Input,
@@ -80,9 +80,10 @@ impl ScipIndex {
     ) -> Result<Self> {
         let max_memory_bytes = memory.limit_bytes;
         let locator = Locator::for_documents(&input.name);
-        let (mut file, digest) = input
-            .into_file(temporary_directory, memory, idle_buffer_bytes)
-            .map_err(|error| locator.reject_input(error))?;
+        let (mut file, digest) =
+            input.into_file(temporary_directory, memory, idle_buffer_bytes).map_err(|error| {
+                error.downcast().unwrap_or_else(|error| locator.reject_input(error))
+            })?;
         let reject_size = |subject: &str| {
             let mut error = locator.reject_input(format!(
                 "{subject} does not fit the {max_memory_bytes} bytes of memory for decoding; \

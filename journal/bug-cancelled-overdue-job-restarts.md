@@ -8,6 +8,5 @@
 - **Fix:** A job that fails with an error after which clients restart it keeps its write ID as long as its status. Cancelling it
   fences the ID and aborts any later job that holds it, unless the ID is decided.
 - **Rejected:** A lookup that does not abort the job. The committer does so itself 1.5 s after the deadline.
-- **Cost:** One row for each such job until `gc` deletes its status. The answer still shows the first job's `unavailable`, also
-  if the restarted write has already committed.
+- **Cost:** One row for each such job until `gc` deletes its status.
 - **Test:** `cancelling_an_overdue_job_*`.

@@ -194,3 +194,17 @@ def test_a_pause_of_a_non_blocking_file_is_not_its_end(client, content):
         with pytest.raises(TypeError, match="blocking mode"):
             client.load({"T": reader})
     assert list_values(client) == []
+
+
+def test_a_data_frame_that_was_read_loads_with_its_nans_and_nulls(client):
+    create_table(client, "float64")
+    values = [float("nan"), None, 1.5]
+    client.load({"T": [{"id": index, "value": value} for index, value in enumerate(values)]})
+    query = "MATCH (t:T) RETURN t.id AS id, t.value AS value"
+    for frame in (
+        client.read_pandas("T"),
+        client.query_pandas(query),
+        client.query(query, typed_results=True).to_pandas(),
+    ):
+        client.load({"T": frame})
+        assert list_values(client) == ["NaN", None, 1.5]

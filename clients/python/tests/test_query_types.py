@@ -168,3 +168,13 @@ def test_rows_of_a_query_are_the_expected_rows_of_a_transaction(client, typed_re
     assert response.results[2].to_dicts() == [{"n.digest": b"new"}]
     with pytest.raises(zograph.ConflictError, match=r"statements\[0\]"):
         client.run_transaction(statements)
+
+
+def test_expected_rows_that_were_just_read_are_no_conflict(client):
+    difference = "datetime('2026-01-02T12:00:00Z') - datetime('2026-01-01T00:00:00Z')"
+    query = f"RETURN {difference}, [{{age: {difference}}}]"
+    rows = client.query(query, typed_results=True).rows
+    statements = [zograph.Statement(query, expected_rows=rows)]
+    # JavaScript writes this float as an integer.
+    statements.append(zograph.Statement("RETURN 1e19", expected_rows=[[10**19]]))
+    client.run_transaction(statements)

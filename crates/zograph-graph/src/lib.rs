@@ -61,5 +61,5 @@ pub use table::{
     ColumnId, ColumnSchema, Direction, Endpoints, GENERATED_KEY, Ownership, TableId, TableSchema,
 };
 pub use translation::{IdTranslator, Translation};
-pub use value::Value;
+pub use value::{Value, encode_request_json};
 pub use visitor::RowVisitor;

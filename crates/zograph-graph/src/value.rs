@@ -1,6 +1,6 @@
 //! Property values and their JSON and binary forms.
 
-use std::{borrow::Cow, fmt};
+use std::{borrow::Cow, cell::Cell, fmt};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -170,6 +170,24 @@ impl fmt::Display for Value {
     }
 }
 
+thread_local! {
+    /// Set during [`encode_request_json`], since `serde` passes no context to a nested value.
+    static IS_ENCODING_REQUEST: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Like [`serde_json::to_vec`], with bytes and non-finite floats in their typed form. Decoding the
+/// result gives `request` again, whereas the plain form of responses would decode as strings.
+pub fn encode_request_json(request: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    struct FlagGuard(bool);
+    impl Drop for FlagGuard {
+        fn drop(&mut self) {
+            IS_ENCODING_REQUEST.set(self.0);
+        }
+    }
+    let _guard = FlagGuard(IS_ENCODING_REQUEST.replace(true));
+    serde_json::to_vec(request)
+}
+
 impl Serialize for Value {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !serializer.is_human_readable() {
@@ -182,6 +200,12 @@ impl Serialize for Value {
             Self::Float(float) if float.is_finite() => serializer.serialize_f64(*float),
             Self::String(text) => serializer.serialize_str(text),
             Self::List(elements) => elements.serialize(serializer),
+            Self::Float(_) if IS_ENCODING_REQUEST.get() => {
+                serializer.collect_map([("$float64", self.to_string())])
+            }
+            Self::Bytes(_) if IS_ENCODING_REQUEST.get() => {
+                serializer.collect_map([("$bytes", self.to_string())])
+            }
             Self::Float(_) | Self::Bytes(_) | Self::Date(_) | Self::Timestamp(_) => {
                 serializer.collect_str(self)
             }

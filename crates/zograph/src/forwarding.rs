@@ -215,8 +215,7 @@ impl Database {
         }
         let (branch, route) = request.get_route();
         let encode_payload = || {
-            let mut payload = vec![R::KIND];
-            serde_json::to_writer(&mut payload, request).ok()?;
+            let payload = [&[R::KIND][..], &crate::encode_request_json(request).ok()?].concat();
             (payload.len() <= MAX_PAYLOAD_BYTES).then(|| payload.into())
         };
         let handle = self.get_branch(branch).ok()?;

@@ -62,7 +62,8 @@ pub use zograph_commit::{
 };
 pub use zograph_graph::{
     ColumnDefinition, ColumnType, IndexState, Mutation, OwnerDefinition, Precondition, Record,
-    ScalarType, TableDefinition, TableKind, Value, check_json_integers, parse_exact_json,
+    ScalarType, TableDefinition, TableKind, Value, check_json_integers, encode_request_json,
+    parse_exact_json,
 };
 pub use zograph_store::{Runtime, Store, StoreOptions};
 pub use zograph_table::{

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
 
 try:
     import pyarrow as pa
+    import pyarrow.compute as pc
     import pyarrow.parquet as pq
 except ImportError as error:
     raise ImportError("Arrow and pandas need pyarrow: install zograph[arrow]") from error
@@ -135,6 +136,9 @@ def _convert_to_objects(array: pa.Array | pa.ChunkedArray) -> Any:
 def _convert_to_series(array: pa.Array | pa.ChunkedArray) -> Any:
     import pandas as pd
 
+    # In a NumPy column, NaN is the missing value, which a load stores as null.
+    if pa.types.is_floating(array.type) and pc.any(pc.is_nan(array)).as_py():
+        return pd.Series(pd.arrays.ArrowExtensionArray(array))
     try:
         return array.to_pandas(types_mapper=_select_pandas_type)
     except ValueError:

@@ -1,8 +1,10 @@
 """The transport on asyncio and aiohttp."""
 
 import asyncio
+import contextlib
 import io
 import ssl
+from collections import defaultdict
 from collections.abc import Callable, Collection, Coroutine, Sequence
 from typing import Any, TypeVar
 
@@ -56,16 +58,15 @@ class AsyncioTransport:
         self._tls_context = tls_context
         self._session: aiohttp.ClientSession | None = None
         self._tasks: set[asyncio.Task[Any]] = set()
+        self._semaphores: dict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_CONNECTIONS_PER_SERVER)
+        )
 
     def _get_session(self) -> aiohttp.ClientSession:
         # A session needs a running event loop, which the constructor may not have.
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    limit=0,
-                    limit_per_host=_MAX_CONNECTIONS_PER_SERVER,
-                    ssl=self._tls_context or True,
-                ),
+                connector=aiohttp.TCPConnector(limit=0, ssl=self._tls_context or True),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 middlewares=[_prevent_resend],
             )
@@ -80,6 +81,8 @@ class AsyncioTransport:
         body: bytes | None,
         timeout_s: float,
         is_streamed: bool = False,
+        *,
+        is_limited: bool = True,
     ) -> Response:
         url = URL(origin + path, encoded=True)
         # aiohttp writes `bytes` in one call, which blocks the event loop for a large body.
@@ -88,13 +91,14 @@ class AsyncioTransport:
         if is_streamed:
             timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S, sock_read=timeout_s)
         try:
-            response = await self._get_session().request(
-                method, url, headers=headers, data=data, allow_redirects=False, timeout=timeout
-            )
-            if is_streamed and 200 <= response.status < 300:
-                return Response(response.status, None, b"", _AsyncioReader(response))
-            async with response:
-                content = await response.read()
+            async with self._semaphores[origin] if is_limited else contextlib.nullcontext():
+                response = await self._get_session().request(
+                    method, url, headers=headers, data=data, allow_redirects=False, timeout=timeout
+                )
+                if is_streamed and 200 <= response.status < 300:
+                    return Response(response.status, None, b"", _AsyncioReader(response))
+                async with response:
+                    content = await response.read()
         except (aiohttp.ClientError, TimeoutError) as error:
             raise ReplyLostError(str(error) or type(error).__name__) from error
         return Response(response.status, response.headers.get("retry-after"), content)
@@ -124,6 +128,7 @@ class AsyncioTransport:
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
+        self._semaphores.clear()
         session, self._session = self._session, None
         if session is not None:
             await session.close()

@@ -13,7 +13,7 @@ RESEND_INTERVAL_S = 0.1
 
 
 class RetryBudget:
-    """Only successes refill it, so a client cannot multiply an overload. Thread-safe."""
+    """Only definite answers refill it, so a client cannot multiply an overload. Thread-safe."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()

@@ -20,7 +20,11 @@ _CHECK_INTERVAL_S = 0.1
 # Like GET requests, these may be sent twice at once: they read, or have a write ID.
 _HEDGED_ENDPOINTS = {"DELETE /v1/branches"} | {
     f"POST /v1/{name}"
-    for name in "commit query read history write-status branches merge revert restore".split()  # noqa: SIM905
+    for names in (
+        "commit query transaction read history",
+        "write-status branches merge revert restore",
+    )
+    for name in names.split()
 }
 
 # These report the outcome of another request, which their own timeout would hide.
@@ -148,6 +152,7 @@ class Dispatcher:
                 request.body,
                 timeout_s,
                 request.is_streamed,
+                is_limited=not (request.wait_s or request.is_streamed or request.path == "/readyz"),
             )
         except (NotSentError, ReplyLostError):
             server.failure_time = time.monotonic()
@@ -283,6 +288,9 @@ class Race:
         if self._failure is None or self._failure.error.is_transient:
             self._failure = outcome
         if not outcome.error.is_transient:
+            if not outcome.is_uncertain:
+                # Like a success, a final refusal shows that the server is not overloaded.
+                self._pool.budget.record_success(0)
             if self._request.is_read:
                 self._deadline = now
             elif len(self._pool.servers) == 1:

@@ -1,7 +1,8 @@
 """Queries, with results of any size."""
 
+import re
 from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
-from typing import TYPE_CHECKING, Any, NamedTuple, Unpack
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, Unpack
 
 from . import errors
 from ._annotations import annotate_parameters, decode_annotated
@@ -16,7 +17,25 @@ if TYPE_CHECKING:
     import pandas as pd
     import pyarrow as pa
 
+T = TypeVar("T")
+
 _STREAM_PATH = "/v1/query-stream"
+
+# Strings, quoted names, comments, and the names of properties, parameters, labels and map keys.
+_NON_KEYWORD_PATTERN = re.compile(
+    r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`[^`]*`|//[^\n\r]*|[.$:][A-Za-z_]\w*|\b\w+(?=:)""",
+    re.DOTALL,
+)
+_WRITE_KEYWORD_PATTERN = re.compile(
+    r"(?<![a-z_])(CREATE|MERGE|SET|REMOVE|DELETE|ALTER|DROP)\b", re.IGNORECASE
+)
+
+
+def _can_write(query: str) -> bool:
+    """Returns false only if `query` has no keyword that starts a write."""
+    # Block comments nest, and may hide a quote.
+    text = query if "/*" in query else _NON_KEYWORD_PATTERN.sub(" ", query)
+    return _WRITE_KEYWORD_PATTERN.search(text) is not None
 
 
 class Statement(NamedTuple):
@@ -81,6 +100,15 @@ async def fetch_table(stream: "ResultStream[pa.RecordBatch]") -> "pa.Table":
 
 
 class QueryOperations(Operations):
+    async def _send_statements(
+        self, path: str, queries: Iterable[str], fields: Mapping[str, Any], response_type: type[T]
+    ) -> T:
+        """Sends reads as reads, because the status call after a lost reply is itself a write."""
+        if any(map(_can_write, queries)):
+            return await self._send_write("POST", path, fields, response_type)
+        fields = {**fields, "read_only": True}
+        return await self._session.fetch_json("POST", path, fields, response_type)
+
     async def query(
         self,
         query: str,
@@ -169,7 +197,7 @@ class QueryOperations(Operations):
         statement = _build_statement(query, parameters, typed_results)
         fields = self._build_fields(options, **statement, expected_version=expected_version)
         fields["as_job"] = as_job or None
-        result = await self._send_write("POST", "/v1/query", fields, QueryResult)
+        result = await self._send_statements("/v1/query", [query], fields, QueryResult)
         _decode_rows(result.rows, result.column_types)
         return result
 
@@ -194,7 +222,10 @@ class QueryOperations(Operations):
             typed_results=typed_results or None,
             expected_version=expected_version,
         )
-        response = await self._send_write("POST", "/v1/transaction", fields, TransactionResult)
+        queries = [statement["query"] for statement in fields["statements"]]
+        response = await self._send_statements(
+            "/v1/transaction", queries, fields, TransactionResult
+        )
         for result in response.results:
             _decode_rows(result.rows, result.column_types)
         return response

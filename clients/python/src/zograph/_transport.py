@@ -63,10 +63,13 @@ class Transport(Protocol):
         body: bytes | None,
         timeout_s: float,
         is_streamed: bool = False,
+        *,
+        is_limited: bool = True,
     ) -> Response:
         """Sends the request at most once. Raises `NotSentError` or `ReplyLostError`.
 
-        If `is_streamed`, `timeout_s` applies to each chunk of the response.
+        If `is_streamed`, `timeout_s` applies to each chunk of the response. Only a request that
+        `is_limited` counts toward a limit on connections, or waits for one.
         """
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]: ...
@@ -150,6 +153,8 @@ class BlockingTransport:
         body: bytes | None,
         timeout_s: float,
         is_streamed: bool = False,
+        *,
+        is_limited: bool = True,
     ) -> Response:
         timeout = urllib3.Timeout(connect=timeout_s, read=timeout_s)
         try:

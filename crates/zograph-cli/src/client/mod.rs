@@ -85,7 +85,10 @@ impl EncodedRequest {
     fn encode(method: Method, path: &str, parameters: &impl Serialize) -> Result<Self> {
         let (path_and_query, body) = match method {
             Method::GET | Method::DELETE => (append_query(path, parameters)?, Vec::new()),
-            _ => (path.to_owned(), serde_json::to_vec(parameters).map_err(build_invalid_request)?),
+            _ => (
+                path.to_owned(),
+                zograph::encode_request_json(parameters).map_err(build_invalid_request)?,
+            ),
         };
         Ok(Self::new(method, path_and_query, body.into()))
     }

@@ -3,9 +3,12 @@
 //! A failure is reported only if no copy of the request can take effect: each has been refused, or
 //! the write ID is fenced. Anything else is `outcome_unknown`.
 
+use std::collections::BTreeMap;
+
 use axum::http::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value as Json, json};
 use zograph::maintenance::{JobAccepted, JobInfo, JobProgress};
 use zograph::{
@@ -44,6 +47,19 @@ pub(super) fn is_refusal(error: &Error) -> bool {
 fn decode_response<T: DeserializeOwned>(response: Json) -> Result<T> {
     serde_json::from_value(response).map_err(|error| {
         Error::new(ErrorCode::Damaged, format!("the reply is not the expected JSON: {error}"))
+    })
+}
+
+/// The top-level fields of a request.
+type Fields<'a> = BTreeMap<String, &'a RawValue>;
+
+/// Refuses any other type than a string or null. In a query string the server would accept it as
+/// text, and the status call would name another write.
+fn read_text_field(fields: &Fields, name: &str) -> Result<Option<String>> {
+    let Some(value) = fields.get(name) else { return Ok(None) };
+    serde_json::from_str(value.get()).map_err(|_| {
+        let message = format!("`{name}` is {:.100}; it must be a string", value.get());
+        Error::new(ErrorCode::InvalidRequest, message)
     })
 }
 
@@ -182,21 +198,19 @@ impl Client {
         parameters: &impl Serialize,
         report_progress: impl FnMut(&JobProgress),
     ) -> Result<T> {
-        let mut fields = serde_json::to_value(parameters).map_err(build_invalid_request)?;
-        let object =
-            fields.as_object_mut().ok_or_else(|| build_invalid_request("not an object"))?;
-        let get_text = |name| object.get(name).and_then(Json::as_str).map(str::to_owned);
-        let branch = get_text("branch").unwrap_or_else(zograph::get_main_branch);
-        let write_id =
-            get_text("write_id").unwrap_or_else(|| generate_write_id(&Runtime::system()));
-        if object.get("write_id").is_none_or(Json::is_null) {
-            object.insert("write_id".to_owned(), write_id.clone().into());
-        }
+        // The fields stay text, because a JSON map would drop all but the last of repeated columns.
+        let body = zograph::encode_request_json(parameters).map_err(build_invalid_request)?;
+        let mut fields: Fields = serde_json::from_slice(&body).map_err(build_invalid_request)?;
+        let branch = read_text_field(&fields, "branch")?.unwrap_or_else(zograph::get_main_branch);
+        let write_id = read_text_field(&fields, "write_id")?
+            .unwrap_or_else(|| generate_write_id(&Runtime::system()));
+        let encoded_id = to_raw_value(&write_id).map_err(build_invalid_request)?;
+        fields.insert("write_id".to_owned(), &encoded_id);
         let mut call = WriteCall {
             client: self,
             request: EncodedRequest::encode(method, path, &fields)?.with_kind(RequestKind::Write),
             status_request: WriteStatusRequest { branch, write_id, cancel: false },
-            is_dry_run: fields["dry_run"] == true,
+            is_dry_run: fields.get("dry_run").is_some_and(|value| value.get() == "true"),
             report_progress,
         };
         call.decide_outcome().await

@@ -153,6 +153,9 @@ impl Client {
                     race.record_success(start_time.map_or(Duration::ZERO, |it| it.elapsed()));
                     return result;
                 };
+                if next.is_final_refusal() {
+                    self.pool.refill_budget(0);
+                }
                 if !is_transient(next.error.code) && self.pool.servers.len() == 1 {
                     // No probe can tell whether the other copy's server is running.
                     deadline = deadline.min(Instant::now() + PROBE_INTERVAL);

@@ -44,6 +44,11 @@ impl From<Error> for Failure {
 }
 
 impl Failure {
+    /// Returns whether a server has refused the request for what it asks, and not for a fault.
+    pub(super) fn is_final_refusal(&self) -> bool {
+        self.is_refusal && !self.error.code.is_fault() && !is_transient(self.error.code)
+    }
+
     /// Combines the failures of two concurrent copies. A refusal outranks a transient error.
     pub(super) fn follow_failure(self, earlier: Option<Self>) -> Self {
         let Some(earlier) = earlier else { return self };

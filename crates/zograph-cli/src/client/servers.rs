@@ -21,7 +21,7 @@ const EXCLUSION_PERIOD: Duration = Duration::from_secs(1);
 const STREAM_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const MIN_LATENCY_SAMPLE_COUNT: u64 = 5;
-/// A success earns this many tokens of the budget, and a resend costs one. So the calls that an
+/// A definite answer earns this many tokens of the budget, and a resend costs one. So the calls that an
 /// outage has delayed resume exponentially.
 const SUCCESS_TOKENS: u32 = 2;
 const HEDGE_COST: u32 = 10 * SUCCESS_TOKENS;
@@ -66,7 +66,7 @@ pub(super) struct ServerPool {
     /// Never empty.
     pub(super) servers: Vec<Arc<Server>>,
     latencies: Mutex<BTreeMap<String, Latency>>,
-    /// The tokens for copies and resends. Only successes earn them.
+    /// The tokens for copies and resends. Only definite answers earn them.
     budget: Mutex<u32>,
     next_resend_time: Mutex<Instant>,
 }
@@ -186,6 +186,11 @@ impl ServerPool {
         latency.deviation = (3 * latency.deviation + sample.abs_diff(latency.mean)) / 4;
         latency.mean = (7 * latency.mean + sample) / 8;
         latency.sample_count += 1;
+        self.refill_budget(refunded_count);
+    }
+
+    /// Counts a success or a final refusal, either of which shows that its server is not overloaded.
+    pub(super) fn refill_budget(&self, refunded_count: u32) {
         let mut budget = self.budget.lock();
         *budget = MAX_TOKENS.min(*budget + SUCCESS_TOKENS + refunded_count * HEDGE_COST);
     }

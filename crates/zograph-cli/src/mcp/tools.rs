@@ -6,7 +6,8 @@ use anyhow::{Context, Result};
 use axum::http::Method;
 use rmcp::model::{JsonObject, Tool, ToolAnnotations};
 use serde_json::{Value, json};
-use zograph::{Error, ErrorCode};
+use zograph::query::is_write_statement;
+use zograph::{Error, ErrorCode, Runtime};
 use zograph_store::boxed_future;
 
 use crate::client::Client;
@@ -95,10 +96,35 @@ impl Endpoint {
             }
             _ => {}
         }
-        match self.is_write {
-            true => client.send_write(self.method.clone(), self.path, &arguments).await,
-            false => client.call_endpoint(self.method.clone(), self.path, &arguments).await,
+        // The status call after a lost reply is itself a write, which a read must not cause.
+        let is_read = !self.is_write || self.has_only_reads(&arguments).await;
+        if self.is_write && is_read {
+            arguments.insert("read_only".to_owned(), true.into());
         }
+        match is_read {
+            true => client.call_endpoint(self.method.clone(), self.path, &arguments).await,
+            false => client.send_write(self.method.clone(), self.path, &arguments).await,
+        }
+    }
+
+    /// Returns whether this tool runs statements, and none of those in `arguments` can write.
+    async fn has_only_reads(&self, arguments: &JsonObject) -> bool {
+        let queries = match (self.name, arguments.get("statements")) {
+            ("write_query", _) => vec![arguments.get("query")],
+            ("transaction", Some(Value::Array(statements))) => {
+                statements.iter().map(|statement| statement.get("query")).collect()
+            }
+            _ => return false,
+        };
+        if arguments.get("read_only") == Some(&true.into()) {
+            return true;
+        }
+        for text in queries.into_iter().flatten().filter_map(Value::as_str) {
+            if is_write_statement(text, &Runtime::system()).await != Ok(false) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Returns the tool as clients see it, from the OpenAPI `document`.

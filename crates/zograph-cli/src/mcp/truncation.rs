@@ -23,7 +23,8 @@ pub(super) fn truncate_output(mut response: Value, max_bytes: usize) -> String {
     while text.len() > max_bytes {
         let mut lists = Vec::new();
         collect_outermost_lists(&mut response, &mut lists);
-        let Some(list) = lists.into_iter().max_by_key(|list| measure_json(&json!(list))) else {
+        let sizes = Vec::from_iter(lists.iter().map(|it| it.iter().map(measure_json).sum()));
+        let Some(&max_size): Option<&usize> = sizes.iter().max() else {
             let notice = json!({"truncated": VALUE_NOTICE});
             let Some(fields) = response.as_object_mut() else { return notice.to_string() };
             fields.remove("truncated");
@@ -31,8 +32,11 @@ pub(super) fn truncate_output(mut response: Value, max_bytes: usize) -> String {
             response["truncated"] = VALUE_NOTICE.into();
             return response.to_string();
         };
-        let kept_count = (list.len() * max_bytes / text.len()).min(list.len() * 9 / 10);
-        list.truncate(kept_count.max(1));
+        // Each round serializes the response, and a transaction may have 1,000 similar lists.
+        for (list, _) in lists.into_iter().zip(&sizes).filter(|(_, size)| **size * 2 >= max_size) {
+            let kept_count = (list.len() * max_bytes / text.len()).min(list.len() * 9 / 10);
+            list.truncate(kept_count.max(1));
+        }
         remove_cursors(&mut response);
         if let Some(fields) = response.as_object_mut() {
             fields.insert("truncated".to_owned(), LIST_NOTICE.into());
@@ -139,6 +143,15 @@ mod tests {
             (&output["results"][0]["rows"][9], &output["truncated"]),
             (&json!([7]), &json!(LIST_NOTICE))
         );
+    }
+
+    #[test]
+    fn similar_results_of_many_statements_are_shortened_together() {
+        let results = vec![json!({"rows": vec![[1_234_567]; 20]}); 100];
+        let text = truncate_output(json!({ "results": results }), 20_000);
+        let output: Value = serde_json::from_str(&text).unwrap();
+        let results = output["results"].as_array().unwrap();
+        assert!(results.len() == 100 && results.iter().all(|result| *result == results[0]));
     }
 
     #[test]

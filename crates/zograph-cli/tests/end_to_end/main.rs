@@ -24,4 +24,5 @@ mod restarts;
 mod schemas;
 mod streams;
 mod support;
+mod typed_values;
 mod upgrades;

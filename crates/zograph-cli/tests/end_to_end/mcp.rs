@@ -15,6 +15,8 @@ use crate::support::{
     build_counter_table, build_increment, create_command, run_command, start_cluster,
 };
 
+use crate::outcomes::{ScriptedServer, build_error, build_proxy_error};
+
 type Session = RunningService<RoleClient, ()>;
 
 /// Creates the counter on `main`, and connects with a token of `grants`.
@@ -179,4 +181,33 @@ async fn a_call_with_invalid_json_is_answered() {
     assert_eq!((&response["id"], &response["result"]["isError"]), (&json!(2), &json!(true)));
     let text = response["result"]["content"][0]["text"].as_str().unwrap();
     assert!(text.contains("invalid_request") && text.contains("hex escape"), "{text}");
+}
+
+async fn connect_session(server: &ScriptedServer) -> Session {
+    let command = create_command(&["mcp", "--server", &server.url]);
+    ().serve(TokioChildProcess::new(command).unwrap()).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_tool_asks_no_status_of_statements_that_only_read() {
+    let query = json!({"query": "MATCH (c:Counter) RETURN c.value"});
+    for (name, path, arguments) in [
+        ("write_query", "/v1/query", query.clone()),
+        ("transaction", "/v1/transaction", json!({"statements": [query]})),
+    ] {
+        let script = vec![(path, build_proxy_error(502)), (path, build_error(409, "conflict"))];
+        let server = ScriptedServer::start(script).await;
+        let outcome = call_tool(&connect_session(&server).await, name, arguments).await;
+        assert_eq!((outcome, server.script.lock().len()), (Err(json!("conflict")), 0));
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_with_a_number_as_branch_or_write_id_is_not_sent() {
+    let server = ScriptedServer::start(Vec::new()).await;
+    let session = connect_session(&server).await;
+    for arguments in [json!({"branch": 123}), json!({"branch": "pr/124", "write_id": 124})] {
+        let outcome = call_tool(&session, "delete_branch", arguments).await;
+        assert_eq!((outcome, server.script.lock().len()), (Err(json!("invalid_request")), 0));
+    }
 }

@@ -23,15 +23,15 @@ const STATUS_PATH: &str = "/v1/write-status";
 type Exchange = (&'static str, (u16, String));
 
 /// Answers the requests of its script in order, and any other with an error.
-struct ScriptedServer {
-    url: String,
+pub(crate) struct ScriptedServer {
+    pub(crate) url: String,
     /// Gains an entry for each unexpected request, and so is empty only after the exact script.
-    script: Arc<Mutex<VecDeque<Exchange>>>,
+    pub(crate) script: Arc<Mutex<VecDeque<Exchange>>>,
     _task: Task<()>,
 }
 
 impl ScriptedServer {
-    async fn start(script: Vec<Exchange>) -> Self {
+    pub(crate) async fn start(script: Vec<Exchange>) -> Self {
         let script = Arc::new(Mutex::new(VecDeque::from(script)));
         let remainder = script.clone();
         let answer_request = move |uri: Uri, _body: String| async move {
@@ -53,11 +53,11 @@ impl ScriptedServer {
     }
 }
 
-fn build_error(status: u16, code: &str) -> (u16, String) {
+pub(crate) fn build_error(status: u16, code: &str) -> (u16, String) {
     (status, json!({"error": {"code": code, "message": code, "details": {}}}).to_string())
 }
 
-fn build_proxy_error(status: u16) -> (u16, String) {
+pub(crate) fn build_proxy_error(status: u16) -> (u16, String) {
     (status, "the proxy's own error".to_owned())
 }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{Claim, JobId, JobProgress, OpenJob};
-use crate::{BranchName, Error, ErrorCode, Result};
+use crate::format::{Claim, JobId, JobProgress, OpenJob, SETTING_TREE};
+use crate::{BranchName, Error, ErrorCode, Result, Snapshot};
 
 /// The kind of a job that only reports the progress of a collection. It does not hold back the
 /// bounds that the collection raises, and so must publish no file.
@@ -103,5 +103,14 @@ impl JobId {
 
     pub(crate) fn encode_key(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes())
+    }
+}
+
+impl Snapshot {
+    /// Returns the write ID of the job `id`, if the job is open or a client may start its write again.
+    pub async fn find_job_write_id(&self, id: JobId) -> Result<Option<String>> {
+        let key = super::jobs::encode_write_id_key(&id.encode_key());
+        let write_id = self.get(SETTING_TREE, &key).await?.and_then(|cell| cell.value);
+        Ok(write_id.map(|write_id| String::from_utf8_lossy(&write_id).into_owned()))
     }
 }

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use serde_json::{Map, Value as Json};
 use zograph_graph::{ColumnType, Value as Stored};
 
+use super::duration::Duration;
 use super::{Domain, Entity, Value};
 use crate::error::{Reason, Result};
 
@@ -24,10 +25,36 @@ fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
     Reason::InvalidArgumentType.fail(message.to_string())
 }
 
-/// Returns `json` with one spelling for all equal scalars that have a type in `annotation`.
+/// Returns `json` with one spelling for all equal scalars that have a type in `annotation`. A day
+/// of a duration equals 24 hours, since the duration types of most clients cannot tell them apart.
 pub fn normalize_typed_json(json: &Json, annotation: &Json) -> Result<Json, zograph_commit::Error> {
     let value = Value::from_annotated_json(json, annotation);
+    let value = value.and_then(|value| normalize_durations(&value));
     value.map(|value| value.to_json()).map_err(|error| error.into_error(""))
+}
+
+/// Moves the whole days in the time of each duration to its days.
+fn normalize_durations(value: &Value) -> Result<Value> {
+    const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
+    match value {
+        Value::Duration(duration) => {
+            let total = i128::from(duration.days) * NANOSECONDS_PER_DAY + duration.nanoseconds;
+            let Ok(days) = i64::try_from(total / NANOSECONDS_PER_DAY) else {
+                return Ok(value.clone());
+            };
+            let (months, nanoseconds) = (duration.months, total % NANOSECONDS_PER_DAY);
+            Ok(Value::Duration(Duration { months, days, nanoseconds }.into()))
+        }
+        Value::List(elements) => {
+            Value::create_list(elements.iter().map(normalize_durations).try_collect()?)
+        }
+        Value::Map(entries) => {
+            let entries =
+                entries.iter().map(|(key, it)| Ok((key.clone(), normalize_durations(it)?)));
+            Value::create_map(entries.collect::<Result<_>>()?)
+        }
+        _ => Ok(value.clone()),
+    }
 }
 
 impl Value {

@@ -166,7 +166,8 @@ pub struct JobInfo {
     pub kind: String,
     pub state: JobState,
     pub progress: JobProgress,
-    /// The version of the job's commit, if it made one.
+    /// The version of the job's commit, if it made one. In the answer to the cancellation of a failed
+    /// job, that of a later request with the job's write ID.
     pub version: Option<u64>,
     /// The write ID of that commit.
     pub write_id: Option<String>,

@@ -5,7 +5,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use serde::Serialize;
 use zograph_commit::format::WriteRecord;
-use zograph_commit::{Branch, Error, ErrorCode, JobId, JobStatus, Result, SINGLE_BRANCH_SUFFIX};
+use zograph_commit::{
+    Branch, Error, ErrorCode, JobId, JobStatus, Result, SINGLE_BRANCH_SUFFIX, Snapshot,
+};
 use zograph_store::boxed_future;
 
 use super::{BranchRequest, JobError, JobInfo, JobProgress, JobState, ListJobsResponse};
@@ -115,7 +117,13 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
             }
             (info.state, info.write_id) = (JobState::Succeeded, write_id);
             let (counts, result) = crate::counts::split_result(&result);
-            info.result = serde_json::from_slice(&result).ok();
+            info.result = serde_json::from_slice(&result).ok().map(|result| match result {
+                // The stored result of a statement.
+                serde_json::Value::Array(values) => {
+                    ["columns", "rows", "column_types"].into_iter().zip(values).collect()
+                }
+                result => result,
+            });
             if let (Some(serde_json::Value::Object(fields)), Some(counts)) =
                 (&mut info.result, counts)
             {
@@ -162,13 +170,32 @@ impl Database {
     }
 
     /// Aborts a job unless it has ended, and returns its final status. The write ID of an aborted
-    /// job is fenced.
+    /// job is fenced. If a restart of a failed job has committed, `version` and `write_id` name that commit.
     #[boxed_future]
     pub async fn cancel_job(&self, job_id: &str) -> Result<JobInfo> {
         let (name, id) = JobId::parse_text(job_id)?;
         self.check_job_owner(job_id).await?;
-        self.get_branch(name.as_str())?.abort_job(id).await?;
-        self.get_job(job_id).await.map_err(|error| match error.code {
+        let branch = self.get_branch(name.as_str())?;
+        branch.abort_job(id).await?;
+        let read_outcome = async {
+            let mut job = self.get_job(job_id).await?;
+            let find_write_id =
+                |snapshot: Snapshot| async move { snapshot.find_job_write_id(id).await };
+            if let Some(error) = &mut job.error
+                && let Some(write_id) = branch.read_system_trees(find_write_id).await?
+                && let Some(WriteRecord::Committed { version, .. }) =
+                    branch.find_write(&write_id).await?
+            {
+                error.message = format!(
+                    "write_id {write_id:?} is committed at version {version} by a later request, \
+                     and was not cancelled; {}",
+                    error.message
+                );
+                (job.version, job.write_id) = (Some(version), Some(write_id));
+            }
+            Ok::<_, Error>(job)
+        };
+        read_outcome.await.map_err(|error| match error.code {
             ErrorCode::NotFound => error,
             _ => {
                 let message = format!("{error}; job {job_id} may have been cancelled");

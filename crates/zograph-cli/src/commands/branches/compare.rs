@@ -73,7 +73,7 @@ pub(in crate::commands) enum Command {
 }
 
 fn parse_key(text: &str) -> Result<Record, String> {
-    serde_json::from_str(text)
+    zograph::parse_exact_json(text.as_bytes())
         .map_err(|error| format!(r#"expected a JSON object such as '{{"path": "a.py"}}': {error}"#))
 }
 

@@ -78,6 +78,14 @@ pub(in crate::commands) struct MergeArguments {
     write: WriteArguments,
 }
 
+/// The body of a merge or a revert. As [`Json`], the keys in `resolutions` would lose their types.
+#[derive(serde::Serialize)]
+struct MergeBody {
+    #[serde(flatten)]
+    fields: Json,
+    resolutions: Vec<Resolution>,
+}
+
 /// The page size of `--list-conflicts`, which is the API's limit.
 const LISTED_CONFLICT_COUNT: usize = 10_000;
 
@@ -124,17 +132,17 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     let (write_id, message, metadata) = write.into_fields();
     if let Some(path) = resolutions {
         let (name, text) = read_text(&path)?;
-        let given: Vec<Resolution> = serde_json::from_str(&text)
+        let given: Vec<Resolution> = zograph::parse_exact_json(text.as_bytes())
             .map_err(|error| Error::new(ErrorCode::InvalidRequest, format!("{name}: {error}")))?;
         take.extend(given);
     }
     request["branch"] = branch.branch.into();
     request["on_conflict"] = json!(on_conflict);
-    request["resolutions"] = json!(take);
     request["dry_run"] = (dry_run || list_conflicts).into();
     request["write_id"] = write_id.into();
     request["message"] = message.into();
     request["metadata"] = json!(metadata);
+    let request = MergeBody { fields: request, resolutions: take };
     if list_conflicts {
         return print_all_conflicts(client, path, request).await;
     }
@@ -160,16 +168,16 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
     }
 }
 
-async fn print_all_conflicts(client: &Client, path: &str, mut request: Json) -> Result<()> {
-    request["conflict_limit"] = LISTED_CONFLICT_COUNT.into();
+async fn print_all_conflicts(client: &Client, path: &str, mut request: MergeBody) -> Result<()> {
+    request.fields["conflict_limit"] = LISTED_CONFLICT_COUNT.into();
     while let Err(error) = client.send_write::<MergeResponse>(Method::POST, path, &request).await {
         let mut details = error.get_details();
         let Some(conflicts) = details["conflicts"].as_array().filter(|it| !it.is_empty()) else {
             return Err(error.into());
         };
         conflicts.iter().try_for_each(|conflict| print_streamed_line(&conflict.to_string()))?;
-        request["conflict_cursor"] = details["next_cursor"].take();
-        if request["conflict_cursor"].is_null() {
+        request.fields["conflict_cursor"] = details["next_cursor"].take();
+        if request.fields["conflict_cursor"].is_null() {
             break;
         }
     }

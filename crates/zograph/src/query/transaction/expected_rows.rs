@@ -61,6 +61,8 @@ fn normalize_numbers(json: &mut Json) {
             let integer = number.as_f64().and_then(|float| float.to_string().parse::<i64>().ok());
             integer.into_iter().for_each(|integer| *number = integer.into());
         }
+        // Only a float is this large, but JavaScript writes it without an exponent.
+        Json::Number(number) if !number.is_i64() => *json = number.as_f64().into(),
         _ => {}
     }
 }

@@ -9,6 +9,11 @@ swaps failed, and a lone server has no peer to take over.
 
 **Fix.** It also gives up once a batch has been unpublished for 30 s, when all its requests have timed out. The next epoch starts without it.
 
-**What remains.** Commits through that server wait until then.
+That left later commits waiting for 30 s, as a second tester showed. So once two puts of a batch have got 507 or `ENOSPC`, the committer makes the role vacant before that batch, and
+then refuses its requests with `unavailable`. No claim of a vacant role looks for intents, so the refusal is final. Later requests go to the next epoch.
 
-**Test.** `a_commit_that_the_store_cannot_hold_does_not_block_later_ones`.
+**Cost.** Each such commit ends an epoch, and the small writes that share its batch are refused with it.
+
+**What remains.** With a store that reports the lack of space in another way, commits wait for the 30 s.
+
+**Test.** `a_commit_that_the_store_cannot_hold_does_not_block_later_ones`, `a_commit_that_finds_no_space_is_refused_and_delays_later_ones_briefly`.

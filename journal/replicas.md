@@ -75,6 +75,5 @@ The proposed fix, which has no measurement: count an answer as delayed in `pacer
 
 - `restart-under-reads` still fails, and its commits fare worse than under the limit on reads: most are refused, where the slowest took 5.2 s (seed 0). Its 100 servers share three cores.
   About 20 of them act as replicas instead of two, probably because their member lists differ while they join and the old members are still listed. Its control refuses most reads.
-- A replica whose endpoint moves to a copy of the store may give stale reads of a quiet branch until each sender has read the head itself, every 10 s. That is not tested.
 - Reads of a quiet branch do not prefer its committer, so both load it if they differ.
 - The load of a replica omits what its cache misses cost in other tasks.

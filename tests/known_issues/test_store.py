@@ -51,7 +51,6 @@ async def test_commit_is_not_lost_if_committer_is_redirected_to_copy(cluster):
     await check_redirected_committer(cluster, redirects_intents=True)
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 async def test_commit_is_not_lost_if_committer_is_redirected_before_swap(cluster):
     await check_redirected_committer(cluster, redirects_intents=False)
 
@@ -64,9 +63,6 @@ async def redirect_server(cluster, redirects_committer, redirects_intents=True):
 
     async def forward_request(index, request):
         is_swap = request.method == "PUT" and request.path.endswith("heads/main")
-        if is_swap:
-            # The other server has the time to look for the intent, as with a real store.
-            await asyncio.sleep(0.05)
         if is_swap or redirects_intents:
             endpoints[index] = next_endpoints[index]
         return await endpoints[index].forward_request(request)
@@ -77,7 +73,7 @@ async def redirect_server(cluster, redirects_committer, redirects_intents=True):
     await servers[0].commit_mutations(create_table("Item"))
     for sender in servers * 3:
         await sender.commit_mutations(create_upsert("Item", 0))
-        await asyncio.sleep(0.3)
+    await asyncio.sleep(0.4)
     committer_index = servers.index((await wait_for_roles(servers, 0))[0])
     index = committer_index if redirects_committer else 1 - committer_index
     await copy_objects(original, copy)

@@ -188,6 +188,11 @@ impl Cluster {
         }
     }
 
+    /// The number of members in the last list that this process has seen.
+    pub fn count_members(&self) -> usize {
+        self.0.view.read().peers.len()
+    }
+
     fn get_generation(&self) -> u64 {
         self.0.view.read().list.generation
     }

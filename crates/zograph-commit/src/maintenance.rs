@@ -111,6 +111,20 @@ impl Branch {
         self.submit(Request::Job(JobOperation::DeleteStatuses(keys))).await.map(drop)
     }
 
+    /// Returns the store's time at the publication of the last commit, which a slow store delays beyond
+    /// the commit's own time. If the head does not record it, the time of the last swap stands for it.
+    pub async fn read_publication_time_ms(&self) -> Result<u64> {
+        /// Every request for a commit has timed out, and its epoch has ended, long before this.
+        const MAX_PUBLICATION_DELAY_MS: u64 = 120_000;
+        let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
+        let (state, (version, time_ms)) = (&stored.head.state, stored.head.publication);
+        let time_ms = match version == state.version {
+            true => time_ms,
+            false => self.store().get(self.name().head_key()).await?.modified_ms,
+        };
+        Ok(time_ms.clamp(state.time_ms, state.time_ms.saturating_add(MAX_PUBLICATION_DELAY_MS)))
+    }
+
     /// Returns once this process is not the committer.
     pub async fn wait_for_own_committer_end(&self) {
         if let Some(committer) = self.0.router.role.get_committer() {

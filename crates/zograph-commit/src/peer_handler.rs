@@ -28,7 +28,9 @@ pub(crate) async fn handle_request(
             };
             let branch = match request {
                 // A replica need not have used the branch before.
-                PeerRequest::Appoint { .. } | PeerRequest::ClaimRole { .. } => {
+                PeerRequest::Appoint { .. }
+                | PeerRequest::ClaimRole { .. }
+                | PeerRequest::CheckStore { .. } => {
                     Box::pin(open_branch(branch, database_id)).await
                 }
                 _ => find_branch(&branch).filter(has_database),
@@ -70,6 +72,9 @@ async fn answer_request(
             let stored = branch.0.heads.get_known_head()?;
             PeerResponse::Head(stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
+        PeerRequest::CheckStore { sequence } => PeerResponse::StoreSequence(
+            Box::pin(branch.0.peers.check_own_store(epoch, sequence)).await?,
+        ),
         request => return answer_as_committer(branch, epoch, request).await,
     })
 }
@@ -94,7 +99,7 @@ async fn answer_as_committer(
     };
     let router = &branch.0.router;
     Ok(match request {
-        PeerRequest::Submit(attempt) => {
+        PeerRequest::Submit(attempt, address) => {
             committer.record_network_request();
             router.sample_attempt(&committer, &attempt);
             committer.yield_to_successor().await;
@@ -104,7 +109,8 @@ async fn answer_as_committer(
                     generation: committer.get_generation(),
                     credit,
                     times,
-                    resumption_sequence: committer.resumptions.get_applied_sequence(),
+                    sequence: committer.get_applied_sequence(),
+                    witness: committer.record_sender(address),
                     successors: router.list_successors(),
                 },
                 None => PeerResponse::NotCommitter,
@@ -121,11 +127,9 @@ async fn answer_as_committer(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
-        PeerRequest::AwaitResumption => tokio::select! {
-            biased;
-            started = committer.resumptions.wait_for_swap_start() => PeerResponse::Resumption(started),
-            () = committer.wait_for_end() => PeerResponse::NotCommitter,
-        },
+        PeerRequest::ReadHead { reads_store: true, .. } if !branch.0.heads.guard.is_advancing() => {
+            PeerResponse::Failed
+        }
         PeerRequest::ReadHead { known_sequence, reads_store } => {
             let stored = match reads_store {
                 true => Box::pin(branch.read_head()).await?,
@@ -168,6 +172,7 @@ async fn answer_as_committer(
         PeerRequest::ReadSuccessors => PeerResponse::Successors(router.list_successors()),
         PeerRequest::Appoint { .. }
         | PeerRequest::ClaimRole { .. }
+        | PeerRequest::CheckStore { .. }
         | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })
 }

@@ -2,7 +2,9 @@
 
 use zograph_cluster::Service;
 
-use crate::read_routing::{BranchAddress, DescribeReplica, ForwardRead, ProbeReplica};
+use crate::read_routing::{
+    BranchAddress, ConfirmSequence, DescribeReplica, ForwardRead, ProbeReplica,
+};
 use crate::{Branch, Node};
 
 impl Node {
@@ -14,6 +16,10 @@ impl Node {
         });
         self.set_service_handler::<ProbeReplica, _>(|node, address| async move {
             Some(node.open_replica_branch(&address).await?.0.read_router.answer_probe().await)
+        });
+        self.set_service_handler::<ConfirmSequence, _>(|node, (address, sequence)| async move {
+            let branch = node.open_replica_branch(&address).await?;
+            Some(branch.0.read_router.check_sequence(sequence).await)
         });
         self.set_service_handler::<DescribeReplica, _>(|node, address| async move {
             Some(node.find_open_branch(&address.name)?.0.read_router.describe_replica())

@@ -1,6 +1,7 @@
 //! An estimate of the store's clock. See `journal/commit-times.md`.
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// `Date` and `Last-Modified` are truncated to a second.
@@ -113,7 +114,7 @@ impl State {
 
 /// The best known lower bound of the store's time, advanced by the monotonic clock between samples.
 #[derive(Debug, Default)]
-pub struct StoreClock(Mutex<State>);
+pub struct StoreClock(Mutex<State>, Notify);
 
 impl StoreClock {
     /// Records the `Date` of the response to a request that began at `request_start`. It counts only
@@ -134,6 +135,7 @@ impl StoreClock {
         if !state.is_contradicted {
             state.record_sample(sample);
         }
+        self.1.notify_waiters();
     }
 
     /// Records the time of a file that a directory has created for a request.
@@ -143,6 +145,7 @@ impl StoreClock {
         state.record_sample(sample);
         // A file's time is not truncated to a second.
         state.estimate.iter_mut().for_each(|estimate| estimate.max_lag_us = 0);
+        self.1.notify_waiters();
     }
 
     /// Records the modification time of an object whose put began at `put_start`.
@@ -172,6 +175,14 @@ impl StoreClock {
     pub(crate) fn is_stale(&self) -> bool {
         let max_age_ms = u128::from(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
         self.0.lock().response.is_some_and(|it| it.end.elapsed().as_millis() > max_age_ms)
+    }
+
+    /// Returns once the clock is not [stale](Self::is_stale).
+    pub(crate) async fn wait_for_response(&self) {
+        let response = self.1.notified();
+        if self.is_stale() {
+            response.await;
+        }
     }
 
     pub(crate) fn estimate_ms(&self) -> Option<u64> {

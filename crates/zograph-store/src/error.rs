@@ -26,7 +26,11 @@ pub enum StoreError {
     UnsupportedFeature { key: String, feature: String },
     /// The request failed or timed out. A put or delete may still take effect.
     #[error("the store is unavailable: {message}")]
-    Unavailable { message: String },
+    Unavailable {
+        message: String,
+        /// Whether the store has no space for the object (507, `ENOSPC`).
+        is_out_of_space: bool,
+    },
     /// The store refused the credentials or the access (401, 403, `EACCES`, `EROFS`). `message` has
     /// the store's own code and text. An earlier copy of a put or delete may still take effect.
     #[error("the store denied access: {message}")]
@@ -55,7 +59,12 @@ impl StoreError {
 
     /// Creates an `Unavailable` error.
     pub fn unavailable(message: impl Into<String>) -> Self {
-        Self::Unavailable { message: message.into() }
+        Self::Unavailable { message: message.into(), is_out_of_space: false }
+    }
+
+    /// Creates an `Unavailable` error for an object that the store has no space for.
+    pub fn out_of_space(message: impl Into<String>) -> Self {
+        Self::Unavailable { message: message.into(), is_out_of_space: true }
     }
 
     /// Creates a `Denied` error.

@@ -42,17 +42,28 @@ impl Store {
         self.estimate_commit_time_ms()
     }
 
-    /// Updates the estimate of the store's time if this process has been idle. The object `key` must exist.
+    /// Whether the store's last response is too old for [`Store::estimate_commit_time_ms`].
+    pub fn has_stale_clock(&self) -> bool {
+        self.shared.clock.is_stale()
+    }
+
+    /// Waits, with no timeout, until [`Store::has_stale_clock`] is false. The object `key` must exist.
     #[boxed_future]
     pub async fn refresh_stale_clock(&self, key: &str) {
-        if !self.shared.clock.is_stale() {
-            return;
-        }
-        let result = timeout(CLOCK_PROBE_TIMEOUT, self.get_range(key, 0..1)).await;
-        // A directory reports its time only for a put.
-        if matches!(result, Ok(Ok(_))) && self.shared.clock.is_stale() {
-            self.start_clock_probe();
-            let _ = timeout(CLOCK_PROBE_TIMEOUT, self.shared.clock_probe.lock()).await;
+        let send_requests = async {
+            let _guard = self.shared.clock_refresh.lock().await;
+            loop {
+                // A directory reports its time only for a put.
+                if self.get_range(key, 0..1).await.is_ok() && self.has_stale_clock() {
+                    self.start_clock_probe();
+                }
+                tokio::time::sleep(CLOCK_PROBE_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.shared.clock.wait_for_response() => {}
+            () = send_requests => {}
         }
     }
 

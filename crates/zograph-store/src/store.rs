@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub(crate) clock: Arc<StoreClock>,
     /// Held during a probe that follows a contradicting `Date`.
     pub(crate) clock_probe: Arc<Mutex<()>>,
+    /// Held during the requests of [`Store::refresh_stale_clock`].
+    pub(crate) clock_refresh: Mutex<()>,
     /// Set once the store is known to enforce put conditions.
     pub(crate) condition_check: OnceCell<()>,
     /// Set if the store may apply a put with `If-Match` to a key that does not exist.
@@ -98,6 +100,7 @@ impl Store {
             clock: backend.get_clock(),
             backend,
             clock_probe: Arc::default(),
+            clock_refresh: Mutex::default(),
             condition_check: OnceCell::new(),
             matches_missing_keys: AtomicBool::new(false),
             existence_check_time: parking_lot::Mutex::default(),

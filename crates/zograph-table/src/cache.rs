@@ -367,7 +367,7 @@ impl<T: Cacheable> Future for Load<T> {
                 .and_then(|result| result.map(|(item, _)| downcast_item(item)).transpose())
                 .unwrap_or_else(|| {
                     let message = "a load into the block cache was cancelled".to_owned();
-                    Err(StoreError::Unavailable { message })
+                    Err(StoreError::unavailable(message))
                 }),
         })
     }

@@ -1,10 +1,15 @@
 //! Deletes the files of a flush or a merge that has failed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use crate::{Result, TableStore};
+
+/// A put that was in flight at the failure can follow the deletion, which is repeated after this time.
+const LATE_PUT_DELAY: Duration = Duration::from_secs(1);
 
 /// The keys of the files whose uploads have started.
 pub(crate) type UploadedKeys = Arc<Mutex<Vec<String>>>;
@@ -23,7 +28,13 @@ impl TableStore {
         write(tables).await.inspect_err(|_| {
             let (store, keys) = (self.store().clone(), std::mem::take(&mut *uploaded_keys.lock()));
             // Garbage collection removes the files that remain.
-            self.runtime().spawn(async move { drop(store.delete(keys).await) }).detach();
+            let deletion = async move {
+                if !keys.is_empty() && store.delete(keys.clone()).await.is_ok() {
+                    sleep(LATE_PUT_DELAY).await;
+                    drop(store.delete(keys).await);
+                }
+            };
+            self.runtime().spawn(deletion).detach();
         })
     }
 }

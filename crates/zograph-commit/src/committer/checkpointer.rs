@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::TryFutureExt;
 use futures::future::try_join;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use zograph_store::{compute_backoff, encode_object, encode_tagged};
 use zograph_table::{FileKind, FileNamer, Layer};
 
 use super::Committer;
+use crate::flow::SizeClass;
 use crate::format::{Checkpoint, CheckpointRef, CheckpointTree, Segment};
 use crate::operations::MaintenanceOperation;
 use crate::operations::Request;
@@ -27,7 +28,7 @@ struct Flush {
 
 /// Seals the memtables and retries until they are in an installed checkpoint.
 pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
-    let (sender, receiver) = oneshot::channel();
+    let (start, (sender, receiver)) = (Instant::now(), oneshot::channel());
     *committer.seal_sender.lock() = Some(sender);
     let seal = committer.submit_own(Request::Maintenance(MaintenanceOperation::Seal));
     // Nothing refers to the runs before the checkpoint does, so they need not wait for the seal's swap.
@@ -46,6 +47,12 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
         *committer.checkpoint_error.lock() = result.clone().err();
         let Err(error) = result else { break };
         tracing::warn!(branch = %committer.scope.name(), %error, "checkpoint failed");
+        // The delay bounds how fast the role moves if no process can store files.
+        if start.elapsed() > MAX_BACKOFF
+            && committer.attempts.lock().is_backlogged(SizeClass::Large)
+        {
+            committer.checkpoint_stalls.notify_one();
+        }
         sleep(compute_backoff(committer.scope.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF))
             .await;
         // Stored runs serve the next try too, unless the collector has fenced them off.

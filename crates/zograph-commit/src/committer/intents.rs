@@ -20,7 +20,7 @@ use crate::format::BLOCKING_BATCH_BYTES;
 use crate::format::{AttemptId, Reply};
 use crate::format::{Batch, EncodedBatch, Epoch, Head, Intent, IntentRef};
 use crate::state::Meter;
-use crate::{Counter, Snapshot};
+use crate::{Counter, Error, Snapshot};
 
 /// An intent repeats at most this much, before compression: beyond it, the transfer costs more
 /// time than the repetition saves.
@@ -52,6 +52,11 @@ const MAX_FAILURE_REPEAT_DELAY: Duration = Duration::from_millis(250);
 
 const MAX_CONSECUTIVE_FAILURES: u32 = 4;
 
+/// A batch is given up after this many of its puts have found no space.
+const MAX_SPACE_ERROR_COUNT: usize = 2;
+
+type PutOutcome = (u64, Result<(), StoreError>);
+
 struct SharedBatch {
     batch: Batch,
     /// Encoded by the first put that needs it, off the publisher's task.
@@ -65,6 +70,8 @@ pub(super) struct UnconfirmedBatch {
     time_ms: u64,
     closed_at: Instant,
     is_durable: bool,
+    /// The failures for lack of space of its puts.
+    space_errors: Vec<StoreError>,
     put_count: u32,
     /// When to put the batch again if it is still not durable.
     repeat_at: Instant,
@@ -110,8 +117,8 @@ pub(super) struct IntentPipeline {
     failure_count: u32,
     /// When redundant puts were last aborted.
     congested_at: Option<Instant>,
-    /// Each put that is not aborted yields its intent's number, and whether it is durable.
-    pub(super) puts: FuturesUnordered<Task<Result<(u64, bool), Aborted>>>,
+    /// Each put that is not aborted yields its intent's number, and its result.
+    pub(super) puts: FuturesUnordered<Task<Result<PutOutcome, Aborted>>>,
 }
 
 impl SharedBatch {
@@ -315,7 +322,24 @@ impl IntentPipeline {
             && self.batches.iter().any(|batch| !batch.is_durable)
     }
 
-    pub(super) fn record_put(&mut self, number: u64, is_durable: bool) {
+    /// The index of the first batch that is not durable, if the store has no space for it.
+    pub(super) fn find_unstorable_batch(&self) -> Option<usize> {
+        let index = self.batches.iter().position(|batch| !batch.is_durable)?;
+        (self.batches[index].space_errors.len() >= MAX_SPACE_ERROR_COUNT).then_some(index)
+    }
+
+    /// Refuses the requests of the unstorable batch, which the next epoch would otherwise get again.
+    /// The epoch must have ended with a vacancy, which no later intent follows.
+    pub(super) fn decline_unstorable_batch(&mut self) {
+        let Some(index) = self.find_unstorable_batch() else { return };
+        let batch = &mut self.batches[index];
+        let reply = Reply::Declined(Error::from(batch.space_errors[0].clone()));
+        let replies = batch.replies.drain(..).map(|(id, _)| (id, reply.clone()));
+        send_replies(&self.committer, replies.collect());
+    }
+
+    pub(super) fn record_put(&mut self, number: u64, result: Result<(), StoreError>) {
+        let is_durable = result.is_ok();
         self.failure_count = if is_durable { 0 } else { self.failure_count + 1 };
         let Some(intent) = self.intents.iter_mut().find(|it| it.number == number) else {
             return;
@@ -323,6 +347,12 @@ impl IntentPipeline {
         intent.state = if is_durable { PutState::Durable } else { PutState::Failed };
         for batch in &mut self.batches {
             batch.is_durable |= is_durable && intent.extends(batch.shared.batch.previous_position);
+            if let Err(error @ StoreError::Unavailable { is_out_of_space: true, .. }) = &result
+                && intent.extends(batch.shared.batch.previous_position)
+                && batch.space_errors.len() < MAX_SPACE_ERROR_COUNT
+            {
+                batch.space_errors.push(error.clone());
+            }
         }
     }
 
@@ -379,6 +409,7 @@ impl IntentPipeline {
             time_ms: self.committer.scope.store().estimate_clock_ms(),
             closed_at: now,
             is_durable: false,
+            space_errors: Vec::new(),
             put_count: 0,
             repeat_at: now,
             replies,
@@ -487,7 +518,7 @@ impl IntentPipeline {
                     if let Err(StoreError::NotFound { .. }) =
                         scope.store().get_range(&key, 0..1).await
                     {
-                        put.await;
+                        drop(put.await);
                     }
                 };
                 self.committer.scope.runtime().spawn(repair).detach();
@@ -499,7 +530,7 @@ impl IntentPipeline {
         &self,
         intent: &StartedIntent,
         is_large: bool,
-    ) -> impl Future<Output = (u64, bool)> + use<> {
+    ) -> impl Future<Output = PutOutcome> + use<> {
         let (committer, shared_batches) = (self.committer.clone(), intent.batches.clone());
         let (epoch, number, time_ms) = (committer.epoch, intent.number, intent.time_ms);
         let encode = move || {
@@ -516,7 +547,7 @@ impl IntentPipeline {
             let result = committer.scope.store().put_once(&key, body).await;
             let result =
                 result.inspect_err(|error| tracing::debug!(%error, "cannot put an intent"));
-            (number, result.is_ok())
+            (number, result)
         }
     }
 }

@@ -49,7 +49,6 @@ use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::format::{AttemptId, Reply, ShortReply};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::HeadTracker;
-use crate::identity::ResumptionTracker;
 use crate::log::View;
 use crate::observable::Observable;
 use crate::operations::{Attempt, Request};
@@ -101,12 +100,17 @@ pub(crate) struct Committer {
     unlogged_replies: Mutex<Vec<(u64, ShortReply)>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
-    pub(crate) resumptions: ResumptionTracker,
+    /// The sequence of the last head of this epoch that the store has applied.
+    applied_sequence: AtomicU64,
+    /// The addresses of the last two processes that have submitted a request, the latest first.
+    recent_senders: Mutex<[Option<String>; 2]>,
     unmerged_run_count: AtomicUsize,
     /// Whether the last merge to end has failed.
     has_merge_failed: AtomicBool,
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
+    /// Notified when a checkpoint keeps failing, and writes are refused for that.
+    pub(crate) checkpoint_stalls: Notify,
     has_ended: Observable<bool>,
 }
 
@@ -156,11 +160,13 @@ impl Committer {
             unlogged_replies: Mutex::default(),
             recent_batches: Mutex::new(RecentBatches::new(context.tables.memory())),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
-            resumptions: ResumptionTracker::new(),
+            applied_sequence: AtomicU64::new(stored.head.sequence),
+            recent_senders: Mutex::default(),
             unmerged_run_count: AtomicUsize::new(0),
             has_merge_failed: AtomicBool::new(false),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
+            checkpoint_stalls: Notify::new(),
             has_ended: Observable::new(false),
             scope: heads.scope.clone(),
             heads,
@@ -202,6 +208,22 @@ impl Committer {
 
     pub(crate) fn get_epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Records a reply to the process at `address`, and returns the address of the last other one.
+    pub(crate) fn record_sender(&self, address: Option<String>) -> Option<String> {
+        let [latest, previous] = &mut *self.recent_senders.lock();
+        if address.is_none() {
+            return latest.clone();
+        } else if *latest != address {
+            *previous = std::mem::replace(latest, address);
+        }
+        previous.clone()
+    }
+
+    /// The sequence of a head that has published every reply so far.
+    pub(crate) fn get_applied_sequence(&self) -> u64 {
+        self.applied_sequence.load(Ordering::SeqCst)
     }
 
     pub(crate) fn get_generation(&self) -> u64 {

@@ -4,6 +4,7 @@
 //! *confirms* the intents that are known to be durable, and names no others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -44,6 +45,8 @@ const MAX_MEMTABLE_BYTES: u64 = 512 << 20;
 pub(super) enum EndReason {
     /// Every record is confirmed and the role is vacant.
     Released,
+    /// The role is vacant, and the records from one that the store has no space for are discarded.
+    OutOfSpace,
     Replaced,
     /// The store has not applied a swap, or has not accepted a batch, for a long time.
     Abandoned,
@@ -63,6 +66,8 @@ struct Publisher {
     waiting_since: Option<Instant>,
     /// Whether a request waited when the last swap was sent.
     is_round_urgent: bool,
+    /// Whether the epoch ends before its last records.
+    is_out_of_space: bool,
 }
 
 /// The log since the checkpoint of `head`, as a share of its limit.
@@ -86,7 +91,9 @@ pub(super) async fn run_publisher(
         current: stored,
         waiting_since: None,
         is_round_urgent: false,
+        is_out_of_space: false,
     };
+    publisher.record_publication();
     loop {
         let now = Instant::now();
         let position = publisher.current.head.state.position;
@@ -116,8 +123,8 @@ pub(super) async fn run_publisher(
                 }
             }
             Some(outcome) = publisher.pipeline.puts.next() => {
-                if let Ok((number, is_durable)) = outcome {
-                publisher.pipeline.record_put(number, is_durable);
+                if let Ok((number, result)) = outcome {
+                    publisher.pipeline.record_put(number, result);
                 }
             }
             Some(response) = publisher.swaps.requests.next() => {
@@ -188,6 +195,13 @@ impl Publisher {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
+        if self.pipeline.find_unstorable_batch().is_some() {
+            // Every later record needs that batch, so only a new epoch can commit.
+            self.committer.attempts.lock().close();
+            self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
+            self.is_out_of_space = true;
+            return true;
+        }
         let has_quiet_period_ended = self.current.head.is_quiet && !self.committer.is_quiet();
         if position > self.current.head.state.position || has_quiet_period_ended {
             return true;
@@ -207,7 +221,6 @@ impl Publisher {
         self.next.sequence = self.current.head.sequence + 1;
         // An earlier swap of the round may win, and no further round would then be due.
         if self.swaps.get_round_start().is_none() {
-            self.committer.resumptions.record_swap_start(&self.current.head, &self.next);
             self.next.append_replies(std::mem::take(&mut self.committer.unlogged_replies.lock()));
         }
         if let Role::Held { generation, .. } = &mut self.next.role {
@@ -246,7 +259,11 @@ impl Publisher {
         // A restore between an intent's put and its swap deletes the intent, and can put back the
         // head that the swap replaces, with the same ETag.
         self.pipeline.repair_confirmed_intents(&stored.head, MIN_COPY_TIME);
-        self.committer.resumptions.record_head(&previous.head, &stored.head);
+        self.committer.applied_sequence.store(stored.head.sequence, SeqCst);
+        if let Some(start) = self.swaps.get_round_start() {
+            self.committer.heads.guard.record_confirmation(previous.head.sequence, start);
+            self.committer.heads.guard.record_confirmation(stored.head.sequence, start);
+        }
         self.swaps.end_round();
         self.waiting_since = None;
         self.publish_records(&previous.head);
@@ -255,10 +272,27 @@ impl Publisher {
         }
         let commit_count = stored.head.state.version - previous.head.state.version;
         self.committer.scope.context.counters.record_swap(commit_count);
+        self.record_publication();
         let batches = self.pipeline.take_confirmed(stored.head.state.position);
         // Freeing thousands of records takes milliseconds, which the next swap overlaps.
         self.committer.scope.runtime().spawn(async move { drop(batches) }).detach();
-        (!stored.head.is_held_by(self.committer.epoch)).then_some(EndReason::Released)
+        if stored.head.is_held_by(self.committer.epoch) {
+            None
+        } else if self.is_out_of_space {
+            self.pipeline.decline_unstorable_batch();
+            Some(EndReason::OutOfSpace)
+        } else {
+            Some(EndReason::Released)
+        }
+    }
+
+    /// Lets the next head say by when the last commit of `current` was published.
+    fn record_publication(&mut self) {
+        let version = self.current.head.state.version;
+        if self.next.publication.0 != version {
+            let time_ms = self.committer.scope.store().estimate_commit_time_ms();
+            self.next.publication = (version, time_ms);
+        }
     }
 
     /// Makes the state of `current` readable, and only then answers the requests of the records after `previous`.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use zograph_store::{ClientId, FairQueue, Priority, RequestTimer, WorkContext, WorkPermit};
 use zograph_table::{MemoryClass, run_with_row_class};
 
@@ -352,6 +352,25 @@ impl Committer {
         let meter = evaluation.meter.clone();
         let future = async move {
             evaluation.advance_base(&committer, &request).await;
+            evaluation
+        };
+        Evaluating { future: Box::pin(future), meter, cold_permit: None }
+    }
+
+    /// Delays the valid `evaluation` of a commit until the store has reported its time.
+    pub(super) fn start_clock_refresh(
+        &self,
+        queued: &QueuedRequest,
+        mut evaluation: Evaluation,
+    ) -> Evaluating {
+        let (scope, deadline, meter) =
+            (self.scope.clone(), queued.deadline, evaluation.meter.clone());
+        let future = async move {
+            let refresh = scope.store().refresh_stale_clock(scope.name().head_key());
+            if timeout_at(deadline, refresh).await.is_err() {
+                let message = "the store has not reported its time, which the commit needs";
+                evaluation.decline(Error::new(ErrorCode::Unavailable, message));
+            }
             evaluation
         };
         Evaluating { future: Box::pin(future), meter, cold_permit: None }

@@ -187,6 +187,13 @@ impl Sequencer {
             }
             let validity = self.check_evaluation(&queued, &mut evaluation);
             if validity == Validity::Valid {
+                if evaluation.record.commit.is_some()
+                    && self.committer.scope.store().has_stale_clock()
+                {
+                    self.flush_group();
+                    let refresh = self.committer.start_clock_refresh(&queued, evaluation);
+                    return self.committer.spawn_evaluation(queued, refresh);
+                }
                 return self.finish_request(queued, evaluation);
             }
             if Instant::now() >= queued.deadline {
@@ -295,6 +302,10 @@ impl Sequencer {
                 evaluation.record.commit.is_some(),
             );
         let Evaluation { mut outcome, mut record, rows, reads, meter, .. } = evaluation;
+        if let Some(commit) = &mut record.commit {
+            let time_ms = self.committer.scope.store().estimate_commit_time_ms();
+            commit.time_ms = commit.time_ms.max(time_ms);
+        }
         match &mut outcome {
             Ok(receipt) if record.commit.is_some() => {
                 receipt.version = self.group.snapshot.version() + 1

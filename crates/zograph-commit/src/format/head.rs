@@ -124,6 +124,9 @@ pub struct Head {
     pub(super) replies: VecDeque<(u64, u64, ShortReply)>,
     /// Whether an upgrade has converted the head, so that a process of an earlier release may still run.
     pub(crate) had_earlier_format: bool,
+    /// A version, and the store's time when a committer first saw it published. Only a later swap
+    /// can record it, so it may name an earlier version than `state`.
+    pub(crate) publication: (u64, u64),
 }
 
 /// A head as it was read from, or written to, the store.
@@ -172,6 +175,7 @@ impl Default for Head {
             next_intent_number: 0,
             replies: VecDeque::new(),
             had_earlier_format: false,
+            publication: (0, 0),
         }
     }
 }

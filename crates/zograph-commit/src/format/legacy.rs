@@ -239,6 +239,7 @@ impl<Epochs: Into<VecDeque<Epoch>>, Staged> HeadFields<Epochs, Staged> {
             replies: self.replies,
             had_earlier_format: true,
             is_quiet: false,
+            publication: (0, 0),
         }
     }
 }

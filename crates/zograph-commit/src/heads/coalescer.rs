@@ -1,11 +1,12 @@
 //! Shares refreshes among callers, each of which needs one that started after its call.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 use zograph_store::Runtime;
 
 use crate::Result;
@@ -13,6 +14,9 @@ use crate::observable::Observable;
 
 /// Bounds the requests that pile up while the store does not answer.
 const MAX_CONCURRENT_REFRESHES: usize = 16;
+
+/// Lost requests must not delay the first refresh after an outage until their own timeout.
+const MAX_PERMIT_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Schedule {
@@ -90,10 +94,16 @@ async fn run_refresh(
     {
         sleep_until(start).await;
     }
-    let _permit = shared.permits.acquire().await;
+    let permit = shared.permits.acquire().await;
     *shared.schedule.lock() =
         Schedule { started_count: number, last_start: Some(Instant::now()), is_scheduled: false };
-    let result = refresh.await;
+    let mut refresh = pin!(refresh);
+    let early_result = timeout(MAX_PERMIT_DURATION, &mut refresh).await;
+    drop(permit);
+    let result = match early_result {
+        Ok(result) => result,
+        Err(_) => refresh.await,
+    };
     shared.finished.send_if_modified(|finished| {
         let is_newer = number > finished.0;
         if is_newer {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::OnceCell;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use zograph_store::{ETag, Object, Priority, StoreError, WorkContext, boxed_future};
 
 pub(crate) use coalescer::Coalescer;
@@ -40,6 +40,8 @@ pub(crate) struct HeadTracker {
     pub(crate) guard: Arc<HeadGuard>,
     /// `None` before the first head, and again once the guard has found damage.
     latest: Observable<Option<Arc<StoredHead>>>,
+    /// The epoch and sequence of the newest head that a get has returned, rather than a peer.
+    fetched: Observable<(Epoch, u64)>,
     store_reads: Coalescer,
     polls: Coalescer,
     marker_put: OnceCell<()>,
@@ -58,6 +60,7 @@ impl HeadTracker {
             scope,
             guard,
             latest,
+            fetched: Observable::default(),
             store_reads,
             polls,
             marker_put,
@@ -93,6 +96,11 @@ impl HeadTracker {
             latest.as_ref().is_some_and(|stored| stored.head.sequence >= sequence)
         };
         drop(self.latest.wait_for(is_reached).await);
+    }
+
+    /// Waits until a get has returned a head of `epoch` with `sequence` or a later one.
+    pub(crate) async fn wait_for_fetched_head(&self, epoch: Epoch, sequence: u64) {
+        drop(self.fetched.wait_for(|fetched| fetched.0 == epoch && fetched.1 >= sequence).await);
     }
 
     /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.
@@ -223,11 +231,14 @@ impl HeadTracker {
         etag: ETag,
         min_sequence: u64,
     ) -> Result<()> {
-        let stored = match self.get_latest().filter(|latest| latest.bytes == bytes) {
+        self.observe_head(self.decode_head(bytes, etag)?, min_sequence)
+    }
+
+    fn decode_head(&self, bytes: Bytes, etag: ETag) -> Result<Arc<StoredHead>> {
+        Ok(match self.get_latest().filter(|latest| latest.bytes == bytes) {
             Some(latest) => latest,
             None => Arc::new(StoredHead::decode(self.scope.name().head_key(), bytes, etag)?),
-        };
-        self.observe_head(stored, min_sequence)
+        })
     }
 
     pub(crate) fn get_read_spacing(&self) -> Duration {
@@ -258,7 +269,7 @@ impl HeadTracker {
 
     async fn fetch_and_observe_head(&self, is_hedged: bool) -> Result<()> {
         self.check_head_integrity()?;
-        let min_sequence = self.guard.get_min_sequence();
+        let (min_sequence, start) = (self.guard.get_min_sequence(), Instant::now());
         let object = match self.get_head_object(is_hedged).await? {
             Some(object) if !self.needs_upgrade(&object.bytes) => Some(object),
             object if min_sequence > 0 => {
@@ -272,7 +283,18 @@ impl HeadTracker {
         };
         let Some(object) = object else { return Ok(()) };
         self.refresh_etag(&object.bytes, &object.etag);
-        self.observe_head_object(object.bytes, object.etag, min_sequence)
+        let stored = self.decode_head(object.bytes, object.etag)?;
+        let (epoch, sequence) = (stored.head.epoch, stored.head.sequence);
+        self.guard.record_confirmation(sequence, start);
+        self.observe_head(stored, min_sequence)?;
+        self.fetched.send_if_modified(|fetched| {
+            let is_newer = sequence > fetched.1;
+            if is_newer {
+                *fetched = (epoch, sequence);
+            }
+            is_newer
+        });
+        Ok(())
     }
 
     /// Handles an `object` that is missing or needs an upgrade, while this process has seen no head of

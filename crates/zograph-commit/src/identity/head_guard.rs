@@ -14,6 +14,9 @@ use crate::format::{Epoch, StoredHead};
 /// Bounds how long a process keeps using its peers after its endpoint has moved to another store.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Copying or restoring a store takes longer.
+pub(crate) const MIN_COPY_TIME: Duration = Duration::from_millis(250);
+
 #[derive(Clone, Copy, Default)]
 struct Fingerprint {
     sequence: u64,
@@ -40,6 +43,9 @@ pub(crate) struct HeadGuard {
     /// The highest sequence that a committer has reported as applied.
     reported_sequence: AtomicU64,
     unconfirmed_commit: Mutex<Option<(u64, u64)>>,
+    /// The two highest sequences that a request has found in the store, each with the latest start of
+    /// such a request. The lower is first.
+    confirmations: Mutex<[Option<(u64, Instant)>; 2]>,
     next_store_check_at: Mutex<Option<Instant>>,
     /// Never cleared, because the caches may hold a history that the store no longer has.
     pub(crate) damage: OnceLock<Error>,
@@ -56,9 +62,25 @@ impl HeadGuard {
         self.get_sequence().max(self.reported_sequence.load(Ordering::Relaxed))
     }
 
-    /// Records that a committer has written the head with `sequence`. Returns whether that is new.
-    pub(crate) fn record_reported_sequence(&self, sequence: u64) -> bool {
-        self.reported_sequence.fetch_max(sequence, Ordering::Relaxed) < sequence
+    /// Records that a committer has written the head with `sequence`.
+    pub(crate) fn record_reported_sequence(&self, sequence: u64) {
+        self.reported_sequence.fetch_max(sequence, Ordering::Relaxed);
+    }
+
+    /// Records that the store's head had `sequence` during a request that began at `start`.
+    pub(crate) fn record_confirmation(&self, sequence: u64, start: Instant) {
+        let ([lower, higher], new) = (&mut *self.confirmations.lock(), Some((sequence, start)));
+        match *higher {
+            Some((known, _)) if known > sequence => *lower = new.max(*lower),
+            Some((known, _)) if known == sequence => *higher = new.max(*higher),
+            _ => *lower = std::mem::replace(higher, new),
+        }
+    }
+
+    /// Whether the store's head has advanced within `MIN_COPY_TIME`. If not, the store may be a copy
+    /// whose original has later heads.
+    pub(crate) fn is_advancing(&self) -> bool {
+        self.confirmations.lock()[0].is_some_and(|(_, start)| start.elapsed() < MIN_COPY_TIME)
     }
 
     /// Whether the newest head is known to continue `stored`.

@@ -7,7 +7,6 @@
 mod head_guard;
 mod markers;
 pub mod publication;
-mod resumption;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -16,14 +15,13 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use zograph_table::OwnerId;
 
-pub(crate) use head_guard::{Continuity, HeadGuard};
+pub(crate) use head_guard::{Continuity, HeadGuard, MIN_COPY_TIME};
 pub(crate) use markers::agree_on_database_id;
 pub use markers::{
     UNPUBLISHED_NAME_PREFIX, delete_stale_declarations, format_unpublished_name_key, read_marker,
     register_branch, reserve_database_id,
 };
 use publication::CopyStatus;
-pub(crate) use resumption::{MIN_COPY_TIME, Resumption, ResumptionTracker};
 
 use crate::format::DatabaseId;
 use crate::{BranchName, Error, ErrorCode};

@@ -79,10 +79,7 @@ async fn decide_write(
     if transaction.snapshot().version() == 0 && scope.name().as_str() == MAIN_BRANCH {
         complete_catalog(transaction);
     }
-    // Only the committer of a fork keeps its role without any store request.
-    if scope.name().as_str() != MAIN_BRANCH {
-        scope.store().refresh_stale_clock(scope.name().head_key()).await;
-    }
+    // The sequencer raises it to the time at which the commit takes its version.
     let time_ms = scope.store().read_commit_time_ms().await;
     transaction.commit = Some(CommitInfo {
         write_id: write.write_id.clone(),
@@ -142,7 +139,10 @@ fn replay_write(
     nonce: u64,
     mut record: WriteRecord,
 ) -> Result<Receipt> {
-    record.expire_result(snapshot, &*scope.context.evaluator);
+    // The retry of the request that has committed is no replay, so it gets what is still stored.
+    if !matches!(record, WriteRecord::Committed { request_nonce, .. } if request_nonce == nonce) {
+        record.expire_result(snapshot, &*scope.context.evaluator);
+    }
     let write_id = &write.write_id;
     match record {
         WriteRecord::Committed { version, digest, request_nonce, result }

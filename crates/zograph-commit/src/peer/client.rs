@@ -213,7 +213,8 @@ impl PeerClient {
     async fn fetch_head_from_committer(self: Arc<Self>, known: Arc<StoredHead>) -> Result<()> {
         match timeout(self.get_peer_read_timeout(), self.request_head(&known.head, true)).await {
             Ok(Some(result)) => result,
-            _ => self.heads.read_head().await.map(drop),
+            Ok(None) => self.read_own_head().await.map(drop),
+            Err(_) => self.heads.read_head().await.map(drop),
         }
     }
 

@@ -18,7 +18,6 @@ use crate::DatabaseId;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
 use crate::fork_points::{ForkPoint, RowKey};
 use crate::format::{EncodedBatch, Epoch, Reply};
-use crate::identity::Resumption;
 use crate::operations::Attempt;
 
 /// A healthy peer answers a ping sooner, on a new connection too.
@@ -44,7 +43,8 @@ pub(crate) struct Envelope {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
-    Submit(Attempt),
+    /// An attempt, and the address of its sender.
+    Submit(Attempt, Option<String>),
     /// Says that writes of `sender` wait for credit.
     RequestCredit {
         sender: SenderId,
@@ -58,6 +58,7 @@ pub(crate) enum PeerRequest {
     ReadHead {
         known_sequence: u64,
         /// Whether the committer first reads the head from the store. If not, the answer may be stale.
+        /// If so, it is `Failed` unless the head is advancing, since that store may be a copy.
         reads_store: bool,
     },
     /// Asks for published batches that the committer still has in memory.
@@ -96,8 +97,11 @@ pub(crate) enum PeerRequest {
         etag: ETag,
     },
     ReadSuccessors,
-    /// Asks the committer for its last resumption, at the start of its next swap with records.
-    AwaitResumption,
+    /// Asks a witness for the sequence of the head in its store, which must continue the head with the
+    /// envelope's epoch and `sequence`, unless that is 0.
+    CheckStore {
+        sequence: u64,
+    },
     /// Asks the committer for a fork point at the published `min_position`, or after it.
     CreateForkPoint {
         min_position: u64,
@@ -113,11 +117,13 @@ pub(crate) enum PeerResponse {
         /// For the class of the request.
         credit: Credit,
         times: zograph_store::CommitterTimes,
-        /// The sequence of the last applied [`Resumption`].
-        resumption_sequence: u64,
+        /// The sequence of a head that has published `reply`.
+        sequence: u64,
+        /// A recent sender other than this one.
+        witness: Option<String>,
         successors: Vec<String>,
     },
-    Resumption(Resumption),
+    StoreSequence(u64),
     Credit(Credit),
     Acknowledged,
     /// `None` if the head still has the known sequence.

@@ -1,94 +1,206 @@
-//! Checks that the committer writes to this process's store, and not to a copy of it.
+//! Checks that a peer uses this process's store, and not a copy of it.
+//!
+//! A copy can equal the original in every byte, so only a read by a second process tells them apart:
+//! by this one, or by another that stands in for it, a *witness*.
+//! See `journal/bug-redirected-committer.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{PeerClient, PeerRequest, PeerResponse};
-use crate::Result;
-use crate::format::{Epoch, Head};
+use crate::format::{Epoch, Head, Role, StoredHead};
+use crate::heads::{Coalescer, POLL_INTERVAL};
+use crate::identity::MIN_COPY_TIME;
+use crate::observable::Observable;
+use crate::{Lane, Result};
 
-/// A store that does not answer is no evidence of a copy, so a check ends after this time.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The background check continues without the committer's head after this time.
+const PEER_HEAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The gets of one head that all members together make for their checks. S3 allows 5,500.
+const MAX_CHECKS_PER_S: u32 = 3000;
+
+/// The same for the checks of reads. Beyond it, senders share the gets of one witness.
+const MAX_READ_CHECKS_PER_S: u32 = 50;
+
+/// Once this process's store has answered no check for this long, a witness is asked too. A witness
+/// that fails is not preferred for as long.
+const WITNESS_DELAY: Duration = Duration::from_secs(1);
+
+const MAX_PROBING_DURATION: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct StoreCheck {
-    /// The sequence of the last [`Resumption`](crate::identity::Resumption) that has been checked.
-    checked_sequence: AtomicU64,
-    /// Whether the last two replies have named the same resumption.
-    is_branch_busy: AtomicBool,
-    has_early_check: AtomicBool,
-    /// Held during a check's get.
-    lock: tokio::sync::Mutex<()>,
+    reads: Coalescer,
+    /// The epoch and the arrival time of the last reply that has passed its own check.
+    confirmed_reply: Observable<Option<(Epoch, Instant)>>,
+    probe_lock: tokio::sync::Mutex<()>,
+    /// When the first check since the store's last answer began.
+    unanswered_since: Mutex<Option<Instant>>,
+    /// From when the next read is checked in this process's store.
+    next_own_read_at: Mutex<Option<Instant>>,
+    witness_failed_at: Mutex<Option<Instant>>,
 }
 
 impl PeerClient {
-    /// Looks for the intent of the next resumption while the committer's swap is in flight, so that
-    /// [`check_resumption`](Self::check_resumption) adds no round trip to the store.
-    pub(crate) fn start_early_check(self: &Arc<Self>, head: &Head) {
-        let check = &self.store_check;
-        let is_checked = check.checked_sequence.load(Relaxed) > head.epoch.sequence;
-        if is_checked && check.is_branch_busy.load(Relaxed)
-            || !self.has_route(head)
-            || check.has_early_check.swap(true, Relaxed)
-        {
-            return;
-        }
-        let (client, head) = (self.clone(), head.clone());
-        let task = async move {
-            tokio::select! {
-                biased;
-                () = client.heads.wait_for_epoch_end(head.epoch) => {}
-                _ = timeout(CHECK_TIMEOUT, client.find_resumption_intent(&head)) => {}
-            }
-            client.store_check.has_early_check.store(false, Relaxed);
-        };
-        self.scope.runtime().spawn(task).detach();
+    /// Like [`HeadTracker::read_head`](crate::heads::HeadTracker::read_head), at a rate that every
+    /// member can sustain at once.
+    pub(crate) async fn read_own_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        let heads = self.heads.clone();
+        let read = async move || heads.read_head().await.map(drop);
+        self.store_check
+            .reads
+            .refresh(self.scope.runtime(), self.get_check_spacing(), read)
+            .await?;
+        self.heads.get_known_head()
     }
 
-    async fn find_resumption_intent(&self, head: &Head) {
-        let response = self.call_committer(head, PeerRequest::AwaitResumption).await;
-        let Some(Ok(PeerResponse::Resumption(resumption))) = response else { return };
-        let _guard = self.store_check.lock.lock().await;
-        let checked_sequence = &self.store_check.checked_sequence;
-        let key = self.scope.name().format_intent_key(head.epoch, resumption.intent_number);
-        if resumption.sequence > checked_sequence.load(Relaxed)
-            && self.scope.store().get_range(&key, 0..1).await.is_ok()
+    /// Returns the sequence of the head in this process's store. Fails with `Damaged` if that head does
+    /// not continue the one with `epoch` and `sequence`, unless `sequence` is 0.
+    pub(crate) async fn check_own_store(&self, epoch: Epoch, sequence: u64) -> Result<u64> {
+        self.heads.guard.record_reported_sequence(sequence);
+        let result = self.read_own_head().await;
+        if let Ok(Some(stored)) = &result
+            && sequence > 0
+            && stored.head.descends_from(sequence, epoch) == Some(false)
         {
-            checked_sequence.fetch_max(resumption.sequence, Relaxed);
+            self.heads.record_damage(&format!(
+                "it lacks sequence {sequence}, which the committer has written to its store"
+            ));
         }
+        self.check_common_store()?;
+        Ok(result?.map_or(0, |stored| stored.head.sequence))
     }
 
-    /// Fails with `Damaged` if this process's store lacks the head with `sequence`, which the
-    /// committer of `epoch` has named in a reply as its last resumption.
-    pub(crate) async fn check_resumption(&self, epoch: Epoch, sequence: u64) -> Result<()> {
-        let check = &self.store_check;
-        let is_busy = !self.heads.guard.record_reported_sequence(sequence);
-        if !check.is_branch_busy.swap(is_busy, Relaxed) && is_busy {
-            // The committer's endpoint may have moved between the put of the intent and the swap.
-            self.heads.start_probe(false);
-        }
-        let is_checked = || sequence <= check.checked_sequence.load(Relaxed);
-        if is_checked() {
-            return self.heads.check_head_integrity();
-        }
-        let compare_heads = async {
-            let _guard = check.lock.lock().await;
-            if !is_checked()
-                && let Ok(Some(stored)) = self.heads.read_head().await
-                && stored.head.descends_from(sequence, epoch) == Some(false)
-            {
-                self.heads.record_damage(&format!(
-                    "it lacks sequence {sequence}, which the committer has written to its store"
-                ));
-            }
-            check.checked_sequence.fetch_max(sequence, Relaxed);
+    /// Returns once a second store has the head with `sequence`, on which a reply of the committer of
+    /// `head` rests. Fails only with `Damaged`: a check without an answer is no pass. In a large cluster, a
+    /// reply also passes if one that arrived less than the time of a copy before it has.
+    pub(crate) async fn confirm_reply(
+        &self,
+        head: &Head,
+        sequence: u64,
+        witness: Option<String>,
+    ) -> Result<()> {
+        let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
+        let find_witness = || witness.or_else(|| self.find_witness(address));
+        let (check, arrival_time) = (&self.store_check, Instant::now());
+        // Waiting for the next get would delay most commits of a large cluster. That get is still made.
+        let max_age = self.get_check_spacing().min(MIN_COPY_TIME);
+        let is_recent = |reply: &Option<(Epoch, Instant)>| {
+            reply.is_some_and(|(epoch, time)| epoch == head.epoch && time + max_age > arrival_time)
         };
-        let _ = timeout(CHECK_TIMEOUT, Box::pin(compare_heads)).await;
-        check.checked_sequence.fetch_max(sequence, Relaxed);
+        self.heads.guard.record_reported_sequence(sequence);
+        tokio::select! {
+            biased;
+            () = self.heads.wait_for_fetched_head(head.epoch, sequence) => {
+                *check.unanswered_since.lock() = None;
+            }
+            result = self.check_second_store(Some(head), sequence, find_witness) => {
+                result?;
+            }
+            () = check.confirmed_reply.wait_for(is_recent).map(drop) => return self.check_common_store(),
+        }
+        check.confirmed_reply.send_replace(Some((head.epoch, arrival_time)));
         self.check_common_store()
+    }
+
+    /// Probes the head while a request that a failover has delayed waits for its reply, so that the
+    /// check adds little more. It does nothing if all members together would exceed their rate.
+    pub(crate) async fn probe_for_reply(&self) {
+        let (start, interval) = (Instant::now(), self.heads.get_probe_interval(Duration::ZERO));
+        while interval >= self.get_check_spacing() && start.elapsed() < MAX_PROBING_DURATION {
+            let _guard = self.store_check.probe_lock.lock().await;
+            self.heads.start_probe(false);
+            sleep(interval).await;
+        }
+    }
+
+    fn get_check_spacing(&self) -> Duration {
+        Duration::from_secs(1) * self.scope.context.cluster.count_members() as u32
+            / MAX_CHECKS_PER_S
+    }
+
+    /// Returns the sequence that the head has, after this call, in the store of another process than
+    /// the replica at `address`. Fails only with `Damaged`.
+    pub(crate) async fn read_second_sequence(&self, address: &str) -> Result<u64> {
+        let (known, now) = (self.heads.get_latest(), Instant::now());
+        let head = known.as_ref().map(|stored| &stored.head);
+        let (check, member_count) = (&self.store_check, self.scope.context.cluster.count_members());
+        let interval = Duration::from_secs(1) * member_count as u32 / MAX_READ_CHECKS_PER_S;
+        let prefers_witness = {
+            let mut next_read_at = check.next_own_read_at.lock();
+            next_read_at.take_if(|time| *time <= now);
+            let is_due = next_read_at.is_none();
+            next_read_at.get_or_insert(now + interval.min(WITNESS_DELAY));
+            !is_due && check.witness_failed_at.lock().is_none_or(|it| now > it + WITNESS_DELAY)
+        };
+        if let Some(head) = head.filter(|_| prefers_witness)
+            && let Some(witness) = self.find_witness(address)
+        {
+            match timeout(self.get_peer_read_timeout(), self.ask_witness(&witness, head, 0)).await {
+                Ok(Some(sequence)) => return Ok(sequence),
+                _ => *check.witness_failed_at.lock() = Some(Instant::now()),
+            }
+        }
+        self.check_second_store(head, 0, || self.find_witness(address)).await
+    }
+
+    /// Repeats [`check_own_store`](Self::check_own_store) until it has a result, here or on a witness.
+    async fn check_second_store(
+        &self,
+        head: Option<&Head>,
+        sequence: u64,
+        find_witness: impl FnOnce() -> Option<String>,
+    ) -> Result<u64> {
+        let unanswered_since = &self.store_check.unanswered_since;
+        let start = *unanswered_since.lock().get_or_insert_with(Instant::now);
+        let check_locally = async {
+            loop {
+                let epoch = head.map_or_else(Epoch::default, |head| head.epoch);
+                if let Ok(own_sequence) = self.check_own_store(epoch, sequence).await {
+                    *unanswered_since.lock() = None;
+                    return Ok(own_sequence);
+                }
+                self.heads.check_head_integrity()?;
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let check_remotely = async {
+            sleep_until((start + WITNESS_DELAY).max(Instant::now() + self.get_peer_read_timeout()))
+                .await;
+            let (head, witness) = head.zip(find_witness())?;
+            self.ask_witness(&witness, head, sequence).await
+        };
+        tokio::select! {
+            biased;
+            result = check_locally => result,
+            Some(sequence) = check_remotely => Ok(sequence),
+        }
+    }
+
+    /// Returns the first replica that answers, other than this process and the one at `address`.
+    fn find_witness(&self, address: &str) -> Option<String> {
+        let replicas = self.scope.rank_replicas();
+        let others = replicas.iter().filter(|peer| peer.is_responsive() && !peer.is_local());
+        others.map(|peer| &peer.member().address).find(|other| *other != address).cloned()
+    }
+
+    async fn ask_witness(&self, address: &str, head: &Head, sequence: u64) -> Option<u64> {
+        let call = self.call_peer(
+            address,
+            if sequence == 0 { Lane::ReadServices } else { Lane::Commits },
+            head,
+            PeerRequest::CheckStore { sequence },
+        );
+        match Box::pin(call).await {
+            Ok(PeerResponse::StoreSequence(sequence)) => Some(sequence),
+            _ => None,
+        }
     }
 
     /// Reads the head from the committer and then from the store, in the background, if that is due.
@@ -102,7 +214,7 @@ impl PeerClient {
         {
             let head = head.clone();
             let check = async move {
-                let _ = timeout(CHECK_TIMEOUT, client.request_head(&head, false)).await;
+                let _ = timeout(PEER_HEAD_TIMEOUT, client.request_head(&head, false)).await;
                 // Not coalesced, because it must start after that answer.
                 let _ = client.heads.clone().fetch_head(false).await;
                 let _ = client.check_common_store();

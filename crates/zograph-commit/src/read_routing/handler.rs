@@ -53,7 +53,9 @@ impl ReadRouter {
             })
         });
         let head = head.map(|stored| (stored.bytes.clone(), stored.etag.clone()));
-        ReadResponse { outcome, status, head, times: timer.read_times() }
+        let (sequence, is_advancing) =
+            (self.heads.guard.get_sequence(), self.heads.guard.is_advancing());
+        ReadResponse { outcome, status, head, sequence, is_advancing, times: timer.read_times() }
     }
 
     pub(crate) fn describe_replica(&self) -> ReplicaStatus {
@@ -170,7 +172,7 @@ impl ReadRouter {
     }
 
     /// Fails if this process's store lacks a head that the sender knows of. Either may be a copy.
-    async fn check_sequence(&self, min_sequence: u64) -> Result<()> {
+    pub(crate) async fn check_sequence(&self, min_sequence: u64) -> Result<()> {
         let is_behind = || self.heads.guard.get_sequence() < min_sequence;
         if is_behind() {
             Box::pin(self.heads.read_head()).await?;

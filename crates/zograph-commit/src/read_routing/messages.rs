@@ -36,6 +36,15 @@ impl Service for DescribeReplica {
     type Response = Option<ReplicaStatus>;
 }
 
+/// Asks a replica whether its store has the head of a branch with this sequence, or a later one.
+pub(crate) struct ConfirmSequence;
+
+impl Service for ConfirmSequence {
+    const ID: u8 = 20;
+    type Request = (BranchAddress, u64);
+    type Response = Option<Result<()>>;
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct BranchAddress {
     pub(crate) database_id: Option<DatabaseId>,
@@ -63,6 +72,10 @@ pub(crate) struct ReadResponse {
     pub(super) status: ReplicaStatus,
     /// The replica's newest head, if the sender needs it.
     pub(super) head: Option<(Bytes, ETag)>,
+    /// The sequence of the replica's newest head.
+    pub(super) sequence: u64,
+    /// Whether that head is too new to be in a copy of the store. If not, the sender checks another.
+    pub(super) is_advancing: bool,
     /// From the arrival of the request.
     pub(super) times: RequestTimes,
 }

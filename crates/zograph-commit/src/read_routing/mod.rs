@@ -20,7 +20,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use demand::{LoadMeter, ReplicaCount};
-pub(crate) use messages::{BranchAddress, DescribeReplica, ForwardRead, ProbeReplica};
+pub(crate) use messages::{
+    BranchAddress, ConfirmSequence, DescribeReplica, ForwardRead, ProbeReplica,
+};
 use pacer::Pacer;
 pub use roles::BranchRoles;
 use sender::SenderState;

@@ -9,11 +9,11 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-use zograph_cluster::{Peer, Priority, WorkContext};
+use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::record_follower_times;
 
 use super::demand::MIN_BUSY_COUNT;
-use super::messages::{ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
+use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
 use super::probes::{PROBE_INTERVAL, classify_failure};
 use super::{ReadClass, ReadRoute, ReadRouter};
 use crate::context::Health;
@@ -42,6 +42,7 @@ const MAX_PACED_ANSWER_BYTES: usize = 256 << 10;
 pub(super) struct SenderState {
     /// It outlasts the lease, so that a rare read does not go to a busy committer.
     is_branch_busy: bool,
+    is_advancing: bool,
     version: u64,
     loaded_process_ids: BTreeSet<u64>,
 }
@@ -162,7 +163,7 @@ impl ReadRouter {
                     }
                     Some(peer) => {
                         attempts.pending.push(peer.clone());
-                        calls.push(self.call_replica(peer, route.class, payload.clone()));
+                        calls.push(self.read_from_replica(peer, route.class, payload.clone()));
                     }
                     None if replicas.is_empty() => break,
                     None if attempts.last_error.is_some() && attempts.pending.is_empty() => break,
@@ -251,15 +252,47 @@ impl ReadRouter {
         Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
     }
 
-    /// Returns `peer`, and its outcome or what the failure of the call says about it.
-    async fn call_replica(
+    /// Returns `peer`, and its outcome or what the failure of the call says about it. The store of a
+    /// replica whose head is not advancing may be a copy, so its answer must be as new as the head in
+    /// a second process's store.
+    async fn read_from_replica(
         &self,
         peer: Arc<Peer>,
         class: ReadClass,
         payload: Bytes,
     ) -> (Arc<Peer>, Result<ReadOutcome, Health>) {
-        let (context, start) = (&self.scope.context, Instant::now());
-        let lease_s = self.replica_count.lock().get_lease_s();
+        let read = async {
+            let read_sequence = || {
+                let (peers, peer) = (self.peers.clone(), peer.clone());
+                let read = async move { peers.read_second_sequence(&peer.member().address).await };
+                self.scope.runtime().spawn(read)
+            };
+            let is_advancing = self.sender.lock().is_advancing;
+            let early_read = (!is_advancing).then(read_sequence);
+            let (outcome, unconfirmed_sequence) = self.call_replica(&peer, class, payload).await?;
+            let Some(sequence) = unconfirmed_sequence else { return Ok(outcome) };
+            let confirmation = match early_read.unwrap_or_else(read_sequence).await {
+                // A concurrent swap also explains a later head, if the replica's store has it.
+                Ok(second_sequence) if second_sequence > sequence => {
+                    let request = (self.get_branch_address(), second_sequence);
+                    self.call_service::<ConfirmSequence, _>(&peer, Priority::Read, &request).await?
+                }
+                result => result.map(drop),
+            };
+            Ok(confirmation.map_or_else(|error| ReadOutcome::Finished(Err(error)), |()| outcome))
+        };
+        let outcome = read.await;
+        (peer, outcome)
+    }
+
+    /// With an answer from a head that is not advancing, also returns the sequence of that head.
+    async fn call_replica(
+        &self,
+        peer: &Arc<Peer>,
+        class: ReadClass,
+        payload: Bytes,
+    ) -> Result<(ReadOutcome, Option<u64>), Health> {
+        let (start, lease_s) = (Instant::now(), self.replica_count.lock().get_lease_s());
         let request = ReadRequest {
             branch: self.get_branch_address(),
             payload,
@@ -272,16 +305,29 @@ impl ReadRouter {
         };
         let priority =
             if class == ReadClass::Large { Priority::Background } else { Priority::Read };
-        let outcome =
-            match context.cluster.call::<ForwardRead>(&peer, priority.into(), &request).await {
-                Ok(Some(response)) => Ok(self.record_response(&peer, response, start.elapsed())),
-                result => {
-                    let health = classify_failure(result.err());
-                    context.replica_health.lock().record_health(&peer, health);
-                    Err(health)
-                }
-            };
-        (peer, outcome)
+        let response = self.call_service::<ForwardRead, _>(peer, priority, &request).await?;
+        let is_answer = matches!(&response.outcome, ReadOutcome::Finished(result)
+            if !result.as_ref().is_err_and(|error| error.code.is_fault()));
+        let sequence = (is_answer && !response.is_advancing).then_some(response.sequence);
+        Ok((self.record_response(peer, response, start.elapsed()), sequence))
+    }
+
+    /// Returns the response of `peer`, or records what the failure of the call says about it.
+    async fn call_service<S: Service<Response = Option<T>>, T>(
+        &self,
+        peer: &Arc<Peer>,
+        priority: Priority,
+        request: &S::Request,
+    ) -> Result<T, Health> {
+        let context = &self.scope.context;
+        match context.cluster.call::<S>(peer, priority.into(), request).await {
+            Ok(Some(response)) => Ok(response),
+            result => {
+                let health = classify_failure(result.err());
+                context.replica_health.lock().record_health(peer, health);
+                Err(health)
+            }
+        }
     }
 
     fn record_response(
@@ -290,7 +336,7 @@ impl ReadRouter {
         response: ReadResponse,
         latency: Duration,
     ) -> ReadOutcome {
-        let ReadResponse { outcome, status, head, times } = response;
+        let ReadResponse { outcome, status, head, is_advancing, times, .. } = response;
         record_follower_times(times);
         self.replica_count.lock().extend_lease(status.lease_s);
         if let Some((bytes, etag)) = head {
@@ -299,6 +345,7 @@ impl ReadRouter {
         }
         let mut sender = self.sender.lock();
         sender.is_branch_busy = status.lease_s > 0;
+        sender.is_advancing = is_advancing;
         sender.version = status.version.unwrap_or(sender.version);
         match status.is_loaded {
             true => sender.loaded_process_ids.insert(peer.member().process_id),

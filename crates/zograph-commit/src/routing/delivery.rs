@@ -73,11 +73,27 @@ impl Router {
             }
             Box::pin(delivery.run_fallback()).await
         };
-        tokio::select! {
+        let is_repeated = may_have_effect.load(Relaxed);
+        let probes = async {
+            if is_repeated {
+                Box::pin(self.peers.probe_for_reply()).await;
+            }
+            pending().await
+        };
+        let (reply, sequence, witness) = tokio::select! {
             biased;
-            reply = delivery.send_to_peer() => reply,
-            reply = fallback => reply,
+            response = delivery.send_to_peer() => response,
+            reply = fallback => return reply,
+            reply = probes => return reply,
+        };
+        if matches!(reply, Reply::Decided(_))
+            && let Err(damage) =
+                Box::pin(self.peers.confirm_reply(&stored.head, sequence, witness)).await
+        {
+            // After damage, the router reports any error as an unknown outcome.
+            return Reply::Decided(Err(damage));
         }
+        reply
     }
 }
 
@@ -128,13 +144,14 @@ impl Delivery<'_> {
         latest.is_some_and(|stored| !stored.head.is_held_by(self.attempt.epoch))
     }
 
-    async fn send_to_peer(&self) -> Reply {
+    /// Returns the reply, the sequence of a head that has published it if it is decided, and a witness.
+    async fn send_to_peer(&self) -> (Reply, u64, Option<String>) {
         let (router, head) = (self.router, &self.stored.head);
         let permit = tokio::select! {
             biased;
             permit = self.acquire_permit() => match permit {
                 Ok(permit) => permit,
-                Err(error) => return Reply::Declined(error),
+                Err(error) => return (Reply::Declined(error), 0, None),
             },
             () = router.heads.wait_for_epoch_end(head.epoch) => {
                 // The fallback returns, after it has looked for a reply that came through the store.
@@ -142,16 +159,19 @@ impl Delivery<'_> {
                 return pending().await;
             }
         };
-        router.peers.start_early_check(head);
         let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
         loop {
-            let request = PeerRequest::Submit(self.attempt.clone());
+            let request = PeerRequest::Submit(
+                self.attempt.clone(),
+                router.scope.context.options.address.clone(),
+            );
             match timeout(resend_delay, router.peers.call_committer(head, request)).await {
                 Ok(Some(Ok(PeerResponse::Reply {
                     reply,
                     credit,
                     times,
-                    resumption_sequence,
+                    sequence,
+                    witness,
                     successors,
                     ..
                 }))) => {
@@ -163,11 +183,7 @@ impl Delivery<'_> {
                     );
                     drop(permit);
                     router.subscribe_to_successors(head, &successors);
-                    let check = router.peers.check_resumption(head.epoch, resumption_sequence);
-                    // After damage, the router reports any error as an unknown outcome.
-                    return check
-                        .await
-                        .map_or_else(|damage| Reply::Decided(Err(damage)), |()| reply);
+                    return (reply, sequence, witness);
                 }
                 Ok(None) => return pending().await,
                 Ok(Some(_)) => {

@@ -72,6 +72,18 @@ async fn a_slow_write_that_needs_a_new_plan_delays_no_write_to_what_it_has_read(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_waits_for_a_lease_gets_the_time_at_which_it_is_sequenced() -> Result<()> {
+    let cluster = start_cluster(NodeOptions::default()).await?;
+    let branch = cluster.get_main(1)?;
+    branch.write(create_write("abandoned", "stale s")).await.unwrap_err();
+    branch.write(create_write("waiter", "add s")).await?;
+    let reply_time_ms = cluster.runtime().read_wall_clock_ms();
+    let lag_ms = reply_time_ms.abs_diff(branch.read_log(None, 1).await?[0].time_ms);
+    assert!(lag_ms < 1000, "the commit's time is {lag_ms} ms before its reply");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn reservation_of_a_stale_plan_ends_with_its_resend_or_its_timeout() -> Result<()> {
     let cluster = start_cluster(NodeOptions::default()).await?;
     let branch = cluster.get_main(1)?;

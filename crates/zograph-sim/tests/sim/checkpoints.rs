@@ -63,6 +63,22 @@ fn full_log_refuses_writes_through_the_store_without_a_takeover() {
 }
 
 #[test]
+fn a_committer_that_alone_cannot_store_files_passes_its_role_on() {
+    run_scenario(1, create_options(3), |session| async move {
+        let (cluster, servers) = (&session.cluster, [0, 1, 2]);
+        offer_load(&session, &servers, Duration::from_millis(25), 20).await;
+        let committer = cluster.find_committer(MAIN_BRANCH).unwrap();
+        let process = cluster.get_server(committer).process;
+        cluster.store.set_interceptor(move |request| {
+            (request.process == process && is_file_write(request)).then_some(StoreFault::Fail)
+        });
+        offer_load(&session, &servers, Duration::from_millis(25), 2400).await;
+        get_max_latency(&offer_load(&session, &servers, Duration::from_millis(25), 40).await);
+        assert_ne!(cluster.find_committer(MAIN_BRANCH), Some(committer));
+    });
+}
+
+#[test]
 fn successor_does_not_extend_a_full_log() {
     run_scenario(1, create_options(3), |session| async move {
         let cluster = &session.cluster;

@@ -63,6 +63,9 @@ impl DirectoryBackend {
                 ErrorKind::IsADirectory | ErrorKind::NotADirectory | ErrorKind::CrossesDevices => {
                     StoreError::configuration(message)
                 }
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
+                    StoreError::out_of_space(message)
+                }
                 _ => StoreError::unavailable(message),
             }
         })

@@ -130,6 +130,7 @@ impl S3Backend {
                 )))
             }
             (_, code) if DENIAL_CODES.contains(&code) => StoreError::denied(describe(response)),
+            (507, _) => StoreError::out_of_space(describe(response)),
             (501, _) => StoreError::configuration(describe(response)),
             // Statuses from 452 are not standard. MinIO and nginx send 499 for a cancelled request.
             (200 | 404 | 408 | 409 | 429 | 452.., _) => StoreError::unavailable(describe(response)),

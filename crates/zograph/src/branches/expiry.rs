@@ -118,6 +118,11 @@ impl Database {
             let Some(expiry) = expiry.filter(|it| it.compute_time_ms(&branch) <= now_ms) else {
                 return Ok(None);
             };
+            let publication_time_ms =
+                self.get_branch(&branch.name)?.read_publication_time_ms().await?;
+            if publication_time_ms + expiry.idle_timeout_s * 1000 > now_ms {
+                return Ok(None);
+            }
             match self.delete_expired_branch(&branch, expiry, dry_run).await {
                 Ok(()) => Ok(Some((branch.name, true))),
                 Err(error) if error.get_details()["is_unmerged"] == true => {

@@ -67,6 +67,7 @@ impl Call {
             list_pins,
             verify,
             create_branch,
+            create_pin,
             create_tag,
             delete_branch,
             get_changes,

@@ -6,6 +6,7 @@
 
 mod calls;
 mod code_graph;
+mod commit_times;
 mod damage;
 mod extensions;
 mod fixtures;
@@ -14,6 +15,7 @@ mod fuzzer;
 mod identity;
 mod inputs;
 mod messages;
+mod moved_endpoints;
 mod name_hashes;
 mod peers;
 mod process;

@@ -9,11 +9,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use zograph::{Database, NodeOptions, PayloadEvaluator, Runtime, Store};
 use zograph_commit::BranchName;
 use zograph_store::{
-    Backend, ETag, ListPage, MemoryBackend, Object, Result, StoreError, SwapOutcome,
+    Backend, ETag, ListPage, MemoryBackend, Object, Result, StoreClock, StoreError, SwapOutcome,
 };
 
 use crate::workload::{Objects, open_database};
@@ -31,8 +31,13 @@ pub(crate) struct SharedStore {
     pub(crate) denied_suffix: Arc<Mutex<Option<&'static str>>>,
     /// Puts of larger intents fail.
     pub(crate) max_object_bytes: usize,
+    pub(crate) size_error: StoreError,
     /// Appended to every ETag, so changing it acts as a copy of each object onto itself.
     pub(crate) etag_suffix: Arc<Mutex<&'static str>>,
+    /// Whether each response reports the store's time, like a `Date` header.
+    pub(crate) reports_time: bool,
+    /// Added to the latency of every request.
+    pub(crate) request_delay: Arc<Mutex<Duration>>,
 }
 
 /// One process's connection.
@@ -40,6 +45,7 @@ struct Connection {
     store: SharedStore,
     /// Below 0 the process counts as killed, and no request is answered.
     remaining_write_count: AtomicI64,
+    clock: Arc<StoreClock>,
 }
 
 pub(crate) fn format_head_key(branch: &str) -> String {
@@ -59,7 +65,10 @@ impl SharedStore {
             swap_lock,
             denied_suffix,
             max_object_bytes: usize::MAX,
+            size_error: StoreError::unavailable("no space left on device"),
             etag_suffix,
+            reports_time: false,
+            request_delay: Arc::default(),
         };
         store.replace_objects(objects).await;
         store
@@ -85,7 +94,8 @@ impl SharedStore {
     /// Returns the store of a process that is killed instead of its write number `write_index`.
     pub(crate) fn connect_until_write(&self, write_index: i64) -> Store {
         let remaining_write_count = AtomicI64::new(write_index);
-        let connection = Connection { store: self.clone(), remaining_write_count };
+        let connection =
+            Connection { store: self.clone(), remaining_write_count, clock: Arc::default() };
         Store::new(Arc::new(connection), self.runtime.clone())
     }
 
@@ -100,9 +110,14 @@ impl SharedStore {
 
 impl Connection {
     async fn admit_request(&self, write_count: i64) -> &MemoryBackend {
-        sleep(Duration::from_millis(1 + self.store.draw_below(20))).await;
+        let (start, delay) = (Instant::now(), *self.store.request_delay.lock());
+        sleep(delay + Duration::from_millis(1 + self.store.draw_below(20))).await;
         if self.remaining_write_count.fetch_sub(write_count, Relaxed) < write_count {
             std::future::pending::<()>().await;
+        }
+        if self.store.reports_time {
+            let time_ms = self.store.runtime.read_wall_clock_ms() / 1000 * 1000;
+            self.clock.record_response_time(time_ms, start);
         }
         &self.store.objects
     }
@@ -127,7 +142,7 @@ impl Backend for Connection {
     async fn put(&self, key: &str, bytes: Bytes) -> Result<()> {
         let objects = self.admit_request((!key.starts_with("probes/")).into()).await;
         if key.starts_with("intents/") && bytes.len() > self.store.max_object_bytes {
-            return Err(StoreError::unavailable("no space left on device"));
+            return Err(self.store.size_error.clone());
         }
         objects.put(key, bytes).await
     }
@@ -157,6 +172,10 @@ impl Backend for Connection {
 
     async fn delete(&self, keys: &[String]) -> Result<()> {
         self.admit_request(0).await.delete(keys).await
+    }
+
+    fn get_clock(&self) -> Arc<StoreClock> {
+        self.clock.clone()
     }
 
     fn benefits_from_hedging(&self) -> bool {

@@ -42,6 +42,10 @@ pub struct HeadMessage {
     had_earlier_format: bool,
     #[prost(bool, tag = "16")]
     is_quiet: bool,
+    #[prost(uint64, tag = "17")]
+    publication_version: u64,
+    #[prost(uint64, tag = "18")]
+    publication_time_ms: u64,
 }
 
 #[derive(Oneof)]
@@ -136,6 +140,8 @@ impl Tagged for Head {
             replies: replies.collect(),
             had_earlier_format: self.had_earlier_format,
             is_quiet: self.is_quiet,
+            publication_version: self.publication.0,
+            publication_time_ms: self.publication.1,
             reply_tags: self.list_replies().map(|(tag, _)| tag).collect(),
         }
     }
@@ -159,6 +165,7 @@ impl Tagged for Head {
             role,
             had_earlier_format: message.had_earlier_format,
             is_quiet: message.is_quiet,
+            publication: (message.publication_version, message.publication_time_ms),
             state: LogState::from_message(message.state)?,
             tree_versions: tree_versions.map(|&[tree, version]| (TreeId(tree), version)).collect(),
             intents: IntentIndex::from_message(message.intents)?,

@@ -47,6 +47,7 @@ impl Router {
             biased;
             () = committer.wait_for_end() => {}
             () = self.repeat_appointments(is_busy) => committer.wait_for_end().await,
+            () = self.transfer_stalled_role(committer) => {}
         }
         self.set_appointments(Appointments::default());
     }

@@ -7,6 +7,7 @@ use zograph_store::boxed_future;
 
 use super::Router;
 use super::rule::STALL_TIMEOUT;
+use crate::committer::Committer;
 use crate::format::{Head, Role, StoredHead};
 use crate::peer::{BASE_TIMEOUT, HEARTBEAT_INTERVAL, PeerRequest, PeerResponse};
 use crate::{Lane, Result};
@@ -78,6 +79,28 @@ impl Router {
             }
         }
         *offered_sequence = head.sequence;
+    }
+
+    /// Asks another replica to take over whenever `committer` cannot store its checkpoint, since the
+    /// fault may be this process's own. Never returns.
+    pub(super) async fn transfer_stalled_role(&self, committer: &Committer) {
+        loop {
+            committer.checkpoint_stalls.notified().await;
+            let mut replicas = self.scope.list_responsive_replicas(MAX_CANDIDATE_COUNT);
+            replicas.retain(|replica| !replica.is_local());
+            // A fixed choice could pass the role between two faulty processes for ever.
+            let index = self.scope.runtime().generate_u64() as usize % replicas.len().max(1);
+            let stored =
+                self.heads.get_latest().filter(|it| it.head.is_held_by(committer.get_epoch()));
+            if let Some((replica, stored)) = replicas.get(index).zip(stored) {
+                let (bytes, etag) = (stored.bytes.clone(), stored.etag.clone());
+                let request = PeerRequest::ClaimRole { bytes, etag };
+                let address = &replica.member().address;
+                // The new committer announces its head.
+                let claim = self.peers.call_peer(address, Lane::Commits, &stored.head, request);
+                let _ = timeout(STALL_TIMEOUT, Box::pin(claim)).await;
+            }
+        }
     }
 
     pub(super) fn probe_replicas(&self) {

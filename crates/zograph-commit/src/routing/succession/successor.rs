@@ -292,6 +292,8 @@ impl<'a> Observer<'a> {
     /// Keeps the state near the committer's, so that a takeover has little to apply.
     async fn apply_log(&self) {
         let (Router { heads, view, .. }, mut sequence) = (&**self.router, 0);
+        // Without the store, a load would hold the view until its gets time out, after the outage too.
+        _ = heads.read_head().await;
         while let Some(stored) = heads.wait_for_next_head(sequence).await {
             sequence = stored.head.sequence;
             if let Err(error) = view.catch_up(stored).await {

@@ -1,0 +1,83 @@
+//! Commit times and the expiry of idle branches, while the store or a lease delays a commit.
+
+use std::time::Duration;
+
+use serde_json::{Value as Json, json};
+use tokio::time::sleep;
+use zograph::{Database, NodeOptions, PayloadEvaluator};
+
+use crate::identity::{IDLE_DELAY, create_database, insert_row, send_call};
+use crate::process::SharedStore;
+use crate::workload::{Objects, open_database};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Returns a process that is the quiet committer of the expiring branch `agent`.
+async fn create_expiring_branch() -> (SharedStore, Database) {
+    let mut store = SharedStore::create(1, &Objects::new()).await;
+    store.reports_time = true;
+    create_database(&store, "old").await;
+    sleep(IDLE_DELAY).await;
+    let options = NodeOptions { address: Some("server".into()), ..NodeOptions::default() };
+    let database = open_database(&store.connect(), std::sync::Arc::new(PayloadEvaluator), options);
+    let request = json!({"branch": "agent", "idle_timeout_s": IDLE_TIMEOUT.as_secs(),
+        "discard_unmerged": true});
+    send_call(&database, "create_branch", request).await.unwrap();
+    (store, database)
+}
+
+async fn collect_expired_branches(store: &SharedStore) -> Json {
+    let request = json!({"all_branches": true});
+    let job = send_call(&store.start_process(), "collect_garbage", request).await.unwrap();
+    job.get("result").unwrap_or(&job).get("deleted_branches").cloned().unwrap_or(json!([]))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_on_an_idle_fork_waits_for_the_time_of_a_slow_store() {
+    let (store, database) = create_expiring_branch().await;
+    sleep(Duration::from_secs(30)).await;
+    let start_ms = database.store().runtime().read_wall_clock_ms();
+    *store.request_delay.lock() = Duration::from_millis(1200);
+    insert_row(&database, "agent", "late").await.unwrap();
+    let stored = database.node().get_branch("agent").unwrap().read_head().await.unwrap().unwrap();
+    let lag_ms = start_ms.saturating_sub(stored.head.state.time_ms);
+    assert!(lag_ms <= 1000, "the commit's time is {lag_ms} ms before its request");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_on_main_gets_no_time_from_before_an_outage_of_the_store() {
+    let (store, database) = create_expiring_branch().await;
+    insert_row(&database, "main", "early").await.unwrap();
+    *store.request_delay.lock() = Duration::from_secs(3600);
+    sleep(Duration::from_millis(2800)).await;
+    let start_ms = database.store().runtime().read_wall_clock_ms();
+    let end_outage = async {
+        sleep(Duration::from_millis(100)).await;
+        *store.request_delay.lock() = Duration::ZERO;
+    };
+    futures::join!(insert_row(&database, "main", "late"), end_outage).0.unwrap();
+    let stored = database.node().get_branch("main").unwrap().read_head().await.unwrap().unwrap();
+    let lag_ms = start_ms.saturating_sub(stored.head.state.time_ms);
+    assert!(lag_ms <= 1000, "the commit's time is {lag_ms} ms before its request");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_idle_timeout_of_a_branch_starts_at_the_publication_of_its_last_commit() {
+    for has_later_swap in [false, true] {
+        let (store, database) = create_expiring_branch().await;
+        let held_swaps = store.swap_lock.write().await;
+        let release_swaps = async {
+            sleep(Duration::from_secs(16)).await;
+            drop(held_swaps);
+        };
+        futures::join!(insert_row(&database, "agent", "late"), release_swaps).0.unwrap();
+        sleep(Duration::from_secs(7)).await;
+        if has_later_swap {
+            send_call(&database, "create_pin", json!({"branch": "agent"})).await.unwrap();
+        }
+        assert_eq!(collect_expired_branches(&store).await, json!([]));
+        // Without a recorded time, the takeover by the collection bounds that of the publication.
+        sleep(Duration::from_secs(if has_later_swap { 14 } else { 21 })).await;
+        assert_eq!(collect_expired_branches(&store).await, json!(["agent"]));
+    }
+}

@@ -1,0 +1,62 @@
+//! A process answers from the history in its own store, after a peer's endpoint has moved to a copy.
+
+use std::time::Duration;
+
+use serde_json::{Value as Json, from_value};
+use tokio::time::sleep;
+use zograph::{Database, ErrorCode, RoutedRead, TablesRequest};
+
+use crate::identity::{IDLE_DELAY, create_database, insert_row, scan_names};
+use crate::process::SharedStore;
+use crate::restores::connect_processes;
+use crate::workload::Objects;
+
+/// Returns the store of a sender, a committer on a copy that equals it after `pause`, and the sender.
+async fn move_committer_to_copy(pause: Duration) -> (SharedStore, Database, Database) {
+    let copy = SharedStore::create(1, &Objects::new()).await;
+    let original = SharedStore::create(2, &Objects::new()).await;
+    create_database(&copy, "old").await;
+    sleep(IDLE_DELAY).await;
+    let [committer, sender] = connect_processes(&copy, &original);
+    committer.node().join_cluster(None).await;
+    // The sender has seen the committer's first commit in its own store.
+    for name in ["first", "second"] {
+        insert_row(&committer, "main", name).await.unwrap();
+        original.replace_objects(&copy.copy_objects()).await;
+        assert!(scan_names(&sender, "main", Json::Null).await.unwrap().contains(name));
+    }
+    sleep(pause).await;
+    original.replace_objects(&copy.copy_objects()).await;
+    (original, committer, sender)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_a_copy_is_not_acknowledged_whatever_the_pause_and_the_latency_of_the_store() {
+    for (pause_ms, delay_ms) in [(0, 0), (1000, 1500), (1000, 60_000)] {
+        let (original, _committer, sender) =
+            move_committer_to_copy(Duration::from_millis(pause_ms)).await;
+        *original.request_delay.lock() = Duration::from_millis(delay_ms);
+        let outcome = insert_row(&sender, "main", "sent").await.map_err(|error| error.code);
+        assert_eq!(outcome, Err(ErrorCode::OutcomeUnknown), "{pause_ms} ms, {delay_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_has_a_commit_that_the_store_of_its_replica_or_committer_lacks() {
+    for is_forwarded in [true, false] {
+        let (original, _committer, sender) = move_committer_to_copy(Duration::ZERO).await;
+        let receipt = insert_row(&original.start_process(), "main", "later").await.unwrap();
+        let request = TablesRequest::default();
+        let response = match is_forwarded {
+            true => request.route_read(&sender).await,
+            false => sender.list_tables(request).await,
+        };
+        let expected_version: u64 = from_value(receipt["version"].clone()).unwrap();
+        let version = response.map(|response| response.version).map_err(|error| error.code);
+        let is_valid = [Ok(expected_version), Err(ErrorCode::Damaged)].contains(&version);
+        assert!(
+            is_valid,
+            "{version:?} after version {expected_version}; forwarded: {is_forwarded}"
+        );
+    }
+}

@@ -8,7 +8,9 @@
 
 **Fix.** The database handle of a request carries a check of its token, which precedes every submission of a commit. So it covers jobs, merges without a job, and the preparatory commits of an import.
 A job also checks twice a second and fails with `unauthenticated`. Its write ID is not fenced, so the same request commits under a new token. A compaction, collection or verification is cancelled.
-An expiry has the effect of a revocation. `zograph load --store` bypassed the token altogether, and now uses the HTTP routes if it has one.
+An expiry has the effect of a revocation. `zograph load --store` bypassed the token altogether, and now gets the same handle as a request.
+
+**Failed attempt.** Sending that load through the HTTP routes dropped its resource options, as a model tester of the fix found.
 
 **What remains.** A write that was submitted before the token ended can commit, as before. The final resend of a closed job is not checked, because it can only return a receipt.
 

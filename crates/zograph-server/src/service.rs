@@ -13,7 +13,7 @@ use zograph_commit::format::Role;
 use zograph_commit::{Error, MAIN_BRANCH, NodeOptions, Result, Transport};
 use zograph_store::{Store, StoreError, boxed_future};
 
-use crate::access::Authenticator;
+use crate::access::{Authenticator, Credential, Principal, Right};
 use crate::http::admission::{Admission, Usage};
 use crate::http::pipeline::run_request;
 use crate::http::slow_log::SlowLog;
@@ -87,6 +87,25 @@ pub(crate) struct State {
     pub(crate) peer_secret: Arc<PeerSecret>,
     /// Makes `/readyz` fail, so that load balancers stop sending requests.
     pub(crate) is_shutting_down: AtomicBool,
+}
+
+impl State {
+    /// Returns the database with `principal` as author, and with its row rights and its read right as the
+    /// read filter. Its commits need the token to be still valid.
+    pub(crate) fn restrict_database(&self, principal: Arc<Principal>) -> Database {
+        let mut database = self.database.with_author(principal.name.clone());
+        if principal.has_row_grants() {
+            let principal = principal.clone();
+            database = database.with_row_rights(move |branch| principal.find_row_rights(branch));
+        }
+        let (authenticator, credential) =
+            (self.authenticator.clone(), Credential::Token(principal.clone()));
+        database = database.with_credential_check(move || {
+            let (authenticator, credential) = (authenticator.clone(), credential.clone());
+            Box::pin(async move { authenticator.check_credential(&credential).await })
+        });
+        database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
+    }
 }
 
 /// The HTTP API of one database, without a socket. Clones share the database.
@@ -208,6 +227,15 @@ impl Service {
     /// Returns the database. Calls on it bypass tokens and limits.
     pub fn get_database(&self) -> &Database {
         &self.state.database
+    }
+
+    /// Returns the database for a load into `branch` by the token with `secret`, whose rights limit it
+    /// as they limit `POST /v1/loads`.
+    #[boxed_future]
+    pub async fn authorize_load(&self, secret: &str, branch: &str) -> Result<Database> {
+        let principal = self.state.authenticator.authenticate(secret).await?;
+        principal.check_right(Right::WriteRows, Some(branch))?;
+        Ok(self.state.restrict_database(principal))
     }
 
     /// Like [`shut_down`](Self::shut_down), after the merges that a command's writes have made due.

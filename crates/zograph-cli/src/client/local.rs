@@ -2,8 +2,10 @@
 
 use futures::future::BoxFuture;
 use tokio::sync::OnceCell;
-use zograph::Result;
+use zograph::{Database, Result};
 use zograph_server::Service;
+
+use super::Client;
 
 /// What to do if the store has no database.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,5 +34,22 @@ impl LocalService {
 
     pub(super) fn get_opened_service(&self) -> Option<&Service> {
         self.service.get()
+    }
+}
+
+impl Client {
+    /// Like [`Self::open_local_database`], for a load into `branch`, within the rights of the token.
+    pub async fn open_database_for_load(
+        &self,
+        if_missing: IfMissing,
+        branch: &str,
+    ) -> Result<Option<Database>> {
+        let Some(local) = self.get_local_service() else { return Ok(None) };
+        let service = local.open_service(if_missing).await?;
+        let Some(header) = &self.authorization else {
+            return Ok(Some(service.get_database().clone()));
+        };
+        let secret = header.to_str().unwrap_or_default().trim_start_matches("Bearer ");
+        service.authorize_load(secret, branch).await.map(Some)
     }
 }

@@ -274,6 +274,8 @@ async fn a_token_limits_a_load_that_opens_the_store() {
         let arguments = format!("load ../Node=- --token {}", token["secret"].as_str().unwrap());
         assert_eq!(run(&arguments, NODES).await.exit_code, Some(expected_exit_code));
     }
+    // The command still reads its inputs itself, so it uploads no part.
+    assert!(!directory.path().join("store/uploads").exists());
     assert!(run("log", "").await.into_text().contains("writer"));
 }
 

@@ -122,22 +122,10 @@ impl Caller {
     /// Returns the database with the caller as author and its read right as the read filter. It
     /// checks no branch that a request names, so only a listing may use it directly.
     pub(crate) fn get_filtered_database(&self) -> Database {
-        let database = &self.0.state.database;
-        let Some(principal) = self.0.credential.get_principal().cloned() else {
-            return database.clone();
-        };
-        let mut database = database.with_author(principal.name.clone());
-        if principal.has_row_grants() {
-            let principal = principal.clone();
-            database = database.with_row_rights(move |branch| principal.find_row_rights(branch));
+        match self.0.credential.get_principal() {
+            Some(principal) => self.0.state.restrict_database(principal.clone()),
+            None => self.0.state.database.clone(),
         }
-        let (authenticator, credential) =
-            (self.0.state.authenticator.clone(), self.0.credential.clone());
-        database = database.with_credential_check(move || {
-            let (authenticator, credential) = (authenticator.clone(), credential.clone());
-            Box::pin(async move { authenticator.check_credential(&credential).await })
-        });
-        database.with_read_filter(move |branch| principal.has_right(Right::Read, Some(branch)))
     }
 
     /// Returns `None` for a request without a token, which has every right.

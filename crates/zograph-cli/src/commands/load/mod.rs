@@ -44,8 +44,7 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
     let is_scip = matches!(request.content, LoadContent::Scip(..));
     let if_missing = if is_scip { IfMissing::Create } else { IfMissing::Fail };
     let load = async {
-        // Only the HTTP API checks a token.
-        match client.open_local_database(if_missing).await?.filter(|_| !client.has_token()) {
+        match client.open_database_for_load(if_missing, &request.branch).await? {
             Some(database) => Ok(database.load(request).await?),
             None => upload::load_through_server(client, request).await,
         }

@@ -150,11 +150,6 @@ impl Client {
         Ok(Self { authorization: Some(value), ..self })
     }
 
-    /// Returns whether requests have a token, whose rights also apply with `--store`.
-    pub fn has_token(&self) -> bool {
-        self.authorization.is_some()
-    }
-
     /// Sets how long a request is resent after its first failure. Zero sends it once. Default: 60 s.
     #[must_use]
     pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {

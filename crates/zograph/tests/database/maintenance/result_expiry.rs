@@ -1,6 +1,8 @@
 //! The rows that a write has returned expire with its version.
 
 use serde_json::{Value as Json, json};
+use zograph_commit::format::encode_row;
+use zograph_commit::{JobRequest, JobStart, Write};
 use zograph_table::TreeId;
 
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
@@ -113,4 +115,27 @@ async fn compaction_of_a_fork_frees_the_file_that_a_result_shares_with_a_table()
     }
     assert!(result_files.is_disjoint(&cluster.list_keys("")));
     cluster.assert_undamaged().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_attempt_of_the_request_that_committed_has_its_rows() {
+    let (cluster, _) = Cluster::create(1).await;
+    let writer = cluster.start_process();
+    let main = writer.get_branch("main");
+    let request = JobRequest { write_id: Some("old".to_owned()), ..JobRequest::new("update") };
+    let Ok(JobStart::Opened(job)) = main.open_job(request).await else { panic!("no job") };
+    // The payload of a statement without parameters. All writes of one job are one request.
+    let text = "CREATE (f:File {path: 'secret'}) RETURN f.path";
+    let payload = encode_row(&(2_u8, 0_u8, text, "{}", None::<u64>));
+    let write =
+        Write { write_id: "old".to_owned(), payload, job: Some(job.id()), ..Write::default() };
+    let first = main.write(write.clone()).await.unwrap();
+    drop(job);
+    writer.commit("main", json!([])).await;
+    expire_history(&cluster).await;
+
+    let replay = main.write(Write { job: None, ..write.clone() }).await.unwrap();
+    assert!(replay.replayed && replay.result != first.result);
+    let second = main.write(write).await.unwrap();
+    assert_eq!((second.replayed, second.result), (false, first.result));
 }

@@ -11,6 +11,9 @@ has no files.
 
 **Alternatives.** A setting would not reach forks. A column of `File` would change the schema of every stored code graph. Neither was built.
 
+**Failed attempt.** The first version replaced the root at each pruning import. A model tester reverted one, and the wrong project was then accepted.
+A repository that has had two roots now needs `--repository` for both.
+
 **What remains.** Earlier releases stored no root, and a merge that adopts no files does not carry the record. The first import after either is not
 checked.
 

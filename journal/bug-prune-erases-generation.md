@@ -6,14 +6,18 @@
 
 **Cause.** Pruning deleted the `File` row, and `less_than` holds for an absent row.
 
-**Fix.** A pruned file that has a generation becomes a deletion marker. A column is a generation if a guard of an import of the repository has named
-it, or if `file_values` gives it a number or a time.
+**Fix.** A pruned file that has a generation becomes a deletion marker. A column is a generation if it has that name, if a guard of an import of the
+repository has named it, or if `file_values` gives it a number or a time.
 
 **Alternatives.** A marker for every pruned file would change the results of users without generations. One generation for the whole repository would
 not reach merges, exports or the guards of commits. Neither was built.
 
-**What remains.** A plain `DELETE` deletes the row, as it asks.
+**What remains.** A plain `DELETE` deletes the row, as it asks. A column with another name that `file_values` lacks is unknown if its guards came
+before a merge, a rename or an upgrade: `a_pruned_file_keeps_a_merged_generation_with_another_name` is expected to fail.
+
+**Failed attempt.** The first version relied on the recorded guards even for the name `generation`, and kept the values of required columns with a
+default. A model tester showed both.
 
 **Cost.** One row for each such file. Queries that list files must exclude markers, as they must for single deletions.
 
-**Test.** `a_pruned_file_keeps_its_generation`.
+**Test.** `a_pruned_file_keeps_its_generation`, `a_pruned_file_keeps_a_merged_generation`, `a_file_that_replaces_a_pruned_one_has_the_defaults`.

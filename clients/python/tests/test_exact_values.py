@@ -208,3 +208,10 @@ def test_a_data_frame_that_was_read_loads_with_its_nans_and_nulls(client):
     ):
         client.load({"T": frame})
         assert list_values(client) == ["NaN", None, 1.5]
+
+
+@pytest.mark.parametrize("source", [pd.DataFrame([{}, {}]), pa.table({"a": [1, 2]}).select([])])
+def test_rows_without_columns_are_refused(client, source):
+    client.execute("CREATE NODE TABLE Event(_id INT64 PRIMARY KEY, note STRING)")
+    with pytest.raises(zograph.InvalidRequestError, match="rows but no columns"):
+        client.load({"Event": source})

@@ -209,16 +209,25 @@ def _check_dates(name: str, array: pa.Array) -> None:
             raise errors.InvalidRequestError(message, {"column": name})
 
 
+def _check_columns(row_count: int, column_count: int) -> None:
+    """Refuses rows without columns, because pyarrow writes them as an empty file."""
+    if row_count and not column_count:
+        message = "the input has rows but no columns; add a column of nulls, or load dictionaries"
+        raise errors.InvalidRequestError(message, {})
+
+
 def write_parquet(source: Any, file: IO[bytes], options: FileOptions) -> None:
     """Writes a pandas DataFrame, or any object with `__arrow_c_stream__`, batch by batch."""
     pandas: Any = sys.modules.get("pandas")
     if pandas and isinstance(source, pandas.DataFrame):
         from ._object_columns import convert_frame
 
-        source = convert_frame(source, options)
+        row_count, source = len(source), convert_frame(source, options)
+        _check_columns(row_count, source.num_columns)
     reader = pa.RecordBatchReader.from_stream(source)
     with pq.ParquetWriter(file, reader.schema, compression="zstd") as writer:
         for batch in reader:
+            _check_columns(batch.num_rows, batch.num_columns)
             for name, array in zip(batch.schema.names, batch.columns, strict=True):
                 _check_dates(name, array)
             writer.write_batch(batch, row_group_size=_ROW_GROUP_LENGTH)

@@ -10,6 +10,8 @@ use super::ScipImport;
 
 /// The `content_hash` of a `File` row that stands for a deleted file.
 const DELETED_CONTENT_HASH: &str = "deleted";
+/// The name in the manual. It needs no record of a guard, which a merge or an upgrade does not bring.
+const CONVENTIONAL_GENERATION_COLUMN: &str = "generation";
 /// A repository may always shrink by this many files. An import without a job prunes fewer.
 const MAX_UNCHECKED_SHRINKAGE: usize = 100;
 
@@ -38,8 +40,8 @@ pub(in crate::load) fn is_prunable(
 }
 
 /// Returns the deletion marker that replaces the pruned row `key`, or `None` if the file has no
-/// generation. A generation is a value in one of `generation_columns`, or a number or a time in
-/// `file_values`.
+/// generation. A generation is a value in the column of that name or in one of `generation_columns`,
+/// or a number or a time in `file_values`.
 pub(super) fn encode_deletion_marker(
     files: &TableSchema,
     (key, stored): (&[u8], &[u8]),
@@ -61,15 +63,18 @@ pub(super) fn encode_deletion_marker(
                     column.column_type,
                     ColumnType::Scalar(Int64 | Float64 | Date | Timestamp)
                 );
-                let is_generation =
-                    generation_columns.contains(name) || given.is_some() && is_ordered;
+                let is_generation = name == CONVENTIONAL_GENERATION_COLUMN
+                    || generation_columns.contains(name)
+                    || given.is_some() && is_ordered;
                 match given.transpose()? {
                     Some(given)
                         if !is_generation || value.is_null() || is_lower_value(value, &given) =>
                     {
                         *value = given
                     }
-                    None if !is_generation && column.nullable => value.clone_from(&column.default),
+                    None if !is_generation && (column.nullable || !column.default.is_null()) => {
+                        value.clone_from(&column.default)
+                    }
                     _ => {}
                 }
                 has_generation |= is_generation && !value.is_null();

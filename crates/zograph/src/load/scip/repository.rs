@@ -22,8 +22,11 @@ pub(crate) fn is_repository_key(key: &[u8]) -> bool {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RepositoryRecord {
-    /// That of the first import, or of the last one that pruned.
+    /// That of the first import.
     project_root: String,
+    /// Another root whose files have replaced those. It stays, because a revert or a restore can bring
+    /// back the files of either root without changing the record.
+    other_root: Option<String>,
     /// The columns that the `less_than` guards of imports have named.
     pub(super) generation_columns: BTreeSet<String>,
 }
@@ -56,6 +59,7 @@ impl RepositoryUpdate {
             prunes: options.prune,
             record: RepositoryRecord {
                 project_root: index.project_root.clone(),
+                other_root: None,
                 generation_columns: list_generation_columns(preconditions),
             },
         }
@@ -72,29 +76,30 @@ impl RepositoryUpdate {
         files: &TableSchema,
         transaction: &Transaction,
     ) -> Result<RepositoryRecord> {
-        let mut record = self.record.clone();
         let Some(row) = transaction.get(CATALOG_TREE, &self.encode_key(files)).await? else {
+            return Ok(self.record.clone());
+        };
+        let mut record: RepositoryRecord = decode_row("repository", &row)?;
+        record.generation_columns.extend(self.record.generation_columns.iter().cloned());
+        let root = &self.record.project_root;
+        let known_roots = [Some(record.project_root.clone()), record.other_root.clone()];
+        let Some(foreign_root) = known_roots.into_iter().flatten().find(|known| known != root)
+        else {
             return Ok(record);
         };
-        let stored: RepositoryRecord = decode_row("repository", &row)?;
-        record.generation_columns.extend(stored.generation_columns);
         let range = files.get_key_prefix_range(&format!("{}/", self.name));
-        if stored.project_root == record.project_root
-            || transaction.scan(files.get_primary_tree(), range, 1).await?.is_empty()
-        {
-            return Ok(record);
-        }
-        if !self.is_name_given {
+        let is_empty = transaction.scan(files.get_primary_tree(), range, 1).await?.is_empty();
+        if !self.is_name_given && !is_empty {
             let message = format!(
-                "repository {:?} has the files of the project root {:?}, but the index has the root \
-                 {:?}; pass --repository with that name if it is the same project, or with another \
-                 name if it is not",
-                self.name, stored.project_root, record.project_root
+                "repository {:?} has been imported from the project root {foreign_root:?}, but the \
+                 index has the root {root:?}; pass --repository with that name if it is the same \
+                 project, or with another name if it is not",
+                self.name
             );
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        if !self.prunes {
-            record.project_root = stored.project_root;
+        if self.prunes || is_empty {
+            record.other_root.get_or_insert_with(|| root.clone());
         }
         Ok(record)
     }

@@ -259,9 +259,12 @@ async fn another_project_root_with_the_same_name_needs_the_repository_option() {
 
         import(other, "main", json!({"repository": "server"})).await.unwrap();
         import(own, "main", json!({})).await.unwrap();
-        import(other, "main", json!({"repository": "server", "prune": true})).await.unwrap();
-        import(other, "main", json!({})).await.unwrap();
+        let options = json!({"repository": "server", "prune": true});
+        let version = import(other, "main", options).await.unwrap().version;
         import(own, "main", json!({})).await.unwrap_err();
+        database.revert_commit(parse(json!({"version": version}))).await.unwrap();
+        let error = import(other, "main", json!({"prune": true})).await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["--repository"]);
         query_rows(&database, "MATCH (f:File) DELETE f").await;
         import(own, "main", json!({})).await.unwrap();
     }

@@ -989,3 +989,54 @@ async fn a_pruned_file_keeps_its_generation() {
         }
     }
 }
+
+/// Imports generation 7 of `b.py` on a fork, merges it and prunes the file. Returns the outcome of a
+/// late import of generation 6.
+async fn import_late_after_merge_and_prune(column: &'static str) -> Result<LoadResponse> {
+    let create_load = move |generation: i32| {
+        let values = json!({column: generation});
+        let guard = json!({"table": "File", "key": {"path": "repo/b.py"}, "less_than": values});
+        LoadRequest {
+            branch: BRANCH.into(),
+            preconditions: vec![parse(guard)],
+            ..create_generation(&["b.py"], generation, json!({"file_values": values}), false)
+        }
+    };
+    let mut setup = list_code_setup();
+    setup.push(Step::Statement("ALTER TABLE File ADD sequence INT64"));
+    let harness = create_harness(&setup).await;
+    harness.fork("side", BRANCH).await;
+    run_step(&harness, "side", &create_load_step(move || create_load(7))).await;
+    harness.merge("side", BRANCH, "fail").await.unwrap();
+    run_steps(&harness, &[create_import_step("a.py", 2, json!({"prune": true}))]).await;
+    harness.database.load(create_load(6)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pruned_file_keeps_a_merged_generation() {
+    let result = import_late_after_merge_and_prune("generation").await;
+    assert_error(result, ErrorCode::Conflict, "not less");
+}
+
+/// A known issue: see `journal/bug-prune-erases-generation.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late import restored the file")]
+async fn a_pruned_file_keeps_a_merged_generation_with_another_name() {
+    let result = import_late_after_merge_and_prune("sequence").await;
+    assert!(result.is_err(), "the late import restored the file");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_replaces_a_pruned_one_has_the_defaults() {
+    let column =
+        json!({"name": "is_reviewed", "type": "bool", "nullable": false, "default": false});
+    let mut steps = list_code_setup();
+    steps.extend([
+        Step::Mutations(json!([{"op": "add_column", "table": "File", "column": column}])),
+        Step::Statement("MATCH (f:File) SET f.is_reviewed = true"),
+        create_load_step(create_large_import),
+        create_import_step("b.py", 6, json!({})),
+    ]);
+    let mut rows = create_harness(&steps).await.dump(BRANCH, None).await.into_values();
+    assert_eq!(rows.find(|row| row["path"] == "repo/b.py").unwrap()["is_reviewed"], false);
+}

@@ -135,6 +135,7 @@ impl Node {
             identity: Identity::default(),
             upgrade_on_read: |context| Box::pin(upgrade_on_read(context)),
             is_shut_down: AtomicBool::new(false),
+            is_finishing_deletions: AtomicBool::new(false),
             last_shed_write: Mutex::default(),
         };
         let context = Arc::new(context);
@@ -239,7 +240,11 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
-        retry_after_missing_file(|| Box::pin(read()), || self.refresh_snapshots()).await
+        let list_bounds = || {
+            self.list_open_branches().iter().filter_map(|it| it.0.view.get_known_bounds()).collect()
+        };
+        retry_after_missing_file(|| Box::pin(read()), || self.refresh_snapshots(), list_bounds)
+            .await
     }
 
     /// Makes later snapshots of every recently used branch refer to the latest files of their
@@ -271,6 +276,8 @@ impl Node {
     /// Finishes the accepted requests and gives up every committer role and the membership, so that
     /// other processes need not wait for a timeout. Later writes only succeed through another committer.
     pub async fn shut_down(&self) {
+        self.context.is_finishing_deletions.store(true, Ordering::SeqCst);
+        join_all(self.list_open_branches().iter().map(|it| it.0.router.finish_deletion())).await;
         self.context.is_shut_down.store(true, Ordering::SeqCst);
         let branches = self.list_open_branches();
         let releases = join_all(branches.iter().map(|branch| branch.0.router.release_role()));

@@ -150,6 +150,10 @@ pub(super) fn is_idle(head: &Head, store: &Store) -> bool {
     age > IDLE_TIMEOUT
 }
 
+fn is_deleted(published: &Published) -> bool {
+    !published.snapshot.is_live() && published.snapshot.position() > 0
+}
+
 impl Drop for Maintenance {
     fn drop(&mut self) {
         self.committer.scope.context.counters.committer_count.fetch_sub(1, Ordering::Relaxed);
@@ -186,8 +190,7 @@ impl Maintenance {
     /// Reserves the memory for keeping the role of a quiet branch, and returns whether to keep it.
     /// The name of a deleted branch leaves the active part of the catalog only once the role is vacant.
     fn keep_idle_role(&mut self, published: &Published, idle_time: Duration) -> bool {
-        let is_deleted = !published.snapshot.is_live() && published.snapshot.position() > 0;
-        if self.committer.is_quiet() && !is_deleted && idle_time < QUIET_IDLE_TIMEOUT {
+        if self.committer.is_quiet() && !is_deleted(published) && idle_time < QUIET_IDLE_TIMEOUT {
             let budget = self.committer.scope.context.tables.memory();
             let byte_count = self.estimate_state_bytes();
             self.memtable_reservation = None;
@@ -210,7 +213,9 @@ impl Maintenance {
     /// Starts the work that is due, and returns whether to give up the role.
     fn schedule(&mut self, published: &Published) -> bool {
         let committer = self.committer.clone();
-        let is_exiting = committer.scope.context.is_shut_down.load(Ordering::SeqCst);
+        let context = &committer.scope.context;
+        let is_exiting = context.is_shut_down.load(Ordering::SeqCst)
+            || context.is_finishing_deletions.load(Ordering::SeqCst) && is_deleted(published);
         let has_address = committer.scope.context.options.address.is_some();
         if is_exiting && has_address && committer.is_contended() {
             // The successor will do the remaining work, and other processes are waiting.

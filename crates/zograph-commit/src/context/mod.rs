@@ -80,6 +80,8 @@ pub(crate) struct Context {
     /// Identifies this process.
     pub(crate) nonce: u64,
     pub(crate) is_shut_down: AtomicBool,
+    /// Precedes `is_shut_down`, and has its effect on the committers of deleted branches.
+    pub(crate) is_finishing_deletions: AtomicBool,
     pub(crate) last_shed_write: Mutex<Option<Instant>>,
 }
 

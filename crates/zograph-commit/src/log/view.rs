@@ -1,5 +1,6 @@
 //! The latest published state of a branch that this process holds in memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -7,11 +8,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{boxed_future, compute_backoff};
-use zograph_table::{KeyRange, ScanOptions};
+use zograph_table::{KeyRange, OwnerId, ScanOptions};
 
 use super::LogReader;
 use crate::context::{BranchScope, MAX_READ_RETRIES};
-use crate::format::{Epoch, Head, LOG_TREE, LogEntry, StoredHead};
+use crate::format::{Bounds, Epoch, Head, LOG_TREE, LogEntry, StoredHead};
 use crate::heads::HeadTracker;
 use crate::identity::HeadGuard;
 use crate::observable::Observable;
@@ -368,7 +369,13 @@ impl View {
     where
         F: Future<Output = Result<T>>,
     {
-        retry_after_missing_file(read, || self.refresh_snapshots())
+        let list_bounds = || self.get_known_bounds().into_iter().collect();
+        retry_after_missing_file(read, || self.refresh_snapshots(), list_bounds)
+    }
+
+    /// The bounds in the newest head that this process has seen.
+    pub(crate) fn get_known_bounds(&self) -> Option<(OwnerId, Bounds)> {
+        Some((self.scope.name().owner(), self.heads.get_latest()?.head.state.control.bounds))
     }
 
     /// Makes later snapshots refer to the latest files of their versions. After a failure they may not,
@@ -400,20 +407,33 @@ fn limit_deferred_edits(snapshot: &mut Snapshot, previous_revision: u64) {
 }
 
 /// A cached snapshot can refer to a file that the collector has deleted, so a missing file is damage
-/// only if `read` still needs it after `refresh_snapshots`.
+/// only if `read` still needs it after `refresh_snapshots`, or if no collector has run meanwhile.
 pub(crate) async fn retry_after_missing_file<T, F, R>(
     read: impl Fn() -> F,
     refresh_snapshots: impl Fn() -> R,
+    list_bounds: impl Fn() -> BTreeMap<OwnerId, Bounds>,
 ) -> Result<T>
 where
     F: Future<Output = Result<T>>,
     R: Future<Output = Result<()>>,
 {
-    for _ in 0..MAX_READ_RETRIES {
-        match read().await {
-            Err(error) if error.code == ErrorCode::Damaged => Box::pin(refresh_snapshots()).await?,
+    let (mut messages, mut bounds) = (Vec::new(), BTreeMap::new());
+    loop {
+        let error = match read().await {
+            Err(error) if error.code == ErrorCode::Damaged => error,
             result => return result,
+        };
+        let is_last_attempt = messages.len() == MAX_READ_RETRIES;
+        if is_last_attempt && messages.contains(&error.message) {
+            return Err(error);
         }
+        Box::pin(refresh_snapshots()).await?;
+        let earlier_bounds = std::mem::replace(&mut bounds, list_bounds());
+        if is_last_attempt {
+            let has_risen = |(owner, old)| bounds.get(&owner).is_some_and(|new| *new != old);
+            let is_overtaken = earlier_bounds.into_iter().any(has_risen);
+            return Err(if is_overtaken { crate::create_overtaken_read_error() } else { error });
+        }
+        messages.push(error.message);
     }
-    read().await
 }

@@ -8,11 +8,14 @@ use tokio::time::timeout;
 
 use super::Router;
 use crate::committer::Committer;
-use crate::format::Epoch;
+use crate::format::{Epoch, StoredHead};
 use crate::observable::Observable;
 
 /// After this time a process exits without releasing its role, and another takes it over.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// After this time an exiting process leaves the entry of a deleted branch to the next collection.
+const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 enum LocalRole {
@@ -26,6 +29,8 @@ enum LocalRole {
 pub(crate) struct RoleSlot {
     role: Observable<LocalRole>,
     won_count: AtomicU64,
+    /// Shared by the task of each epoch, until that has updated the catalog.
+    pub(super) epoch_tasks: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl LocalRole {
@@ -102,6 +107,18 @@ impl RoleSlot {
 }
 
 impl Router {
+    /// If this process is the committer of a deleted branch, ends that epoch and waits for its update of
+    /// the catalog, which may need the role of `main`.
+    pub(crate) async fn finish_deletion(&self) {
+        let is_deleted = |stored: Arc<StoredHead>| {
+            !stored.head.state.control.is_live && stored.head.state.position > 0
+        };
+        if self.role.get_won_count() > 0 && self.heads.get_latest().is_some_and(is_deleted) {
+            self.role.get_committer().inspect(|committer| committer.wake_maintenance());
+            drop(timeout(DELETION_TIMEOUT, self.role.epoch_tasks.write()).await);
+        }
+    }
+
     /// Waits until the local committer, which has seen the node's shutdown flag, has ended.
     pub(crate) async fn release_role(&self) {
         let role = &self.role;

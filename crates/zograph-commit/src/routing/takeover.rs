@@ -48,7 +48,9 @@ impl Router {
         // Detached, because a swap that wins must start a committer even if the caller is gone.
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let (router, is_busy) = (self.clone(), self.is_successor());
+        let task_guard = self.role.epoch_tasks.clone().try_read_owned();
         let acquisition = async move {
+            let _task_guard = task_guard;
             router.log.is_urgent.store(true, Ordering::Relaxed);
             let result = router.start_epoch(epoch, observed).await;
             if !matches!(result, Ok(Some(_))) {

@@ -165,3 +165,14 @@ async fn a_collection_deletes_an_object_that_lands_under_an_archived_name() {
         assert_eq!(writer.collect_all().await.branch_count, 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_collections_overtake_reports_no_damage() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.set_retention("main", 0).await;
+    let scan = json!({"requests": [{"op": "scan", "table": "File"}]});
+    let read = async |reader: &Process| reader.database.read(parse(scan.clone())).await.map(drop);
+    if let Err(error) = read_beside_collections(&cluster, read).await {
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    }
+}

@@ -298,3 +298,15 @@ async fn reusing_the_last_deleted_name_does_not_hide_a_restore_of_main() {
     assert!(copy.start_process().get_branch("new").read_head().await.unwrap().is_some());
     cluster.assert_undamaged().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_exits_after_a_deletion_deactivates_the_name() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("agent", "main").await;
+    writer.database.node().shut_down().await;
+    let deleter = cluster.start_process();
+    deleter.delete_branch("agent").await;
+    deleter.database.node().shut_down().await;
+    deleter.pause();
+    assert_eq!(cluster.list_keys("name-witnesses/active/").len(), 0);
+}

@@ -29,7 +29,6 @@ async fn copy_fixture(name: &str) -> tempfile::TempDir {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cancelled load has committed")]
 async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
     let directory = copy_fixture("format-2-operations").await;
     let store = directory.path().join("store");

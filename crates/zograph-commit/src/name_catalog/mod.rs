@@ -97,14 +97,15 @@ impl Node {
     }
 
     /// Like [`read_catalog`](Self::read_catalog), with `main`, and in the order of listings. Without a
-    /// complete and current catalog, every stored name counts as active.
+    /// complete, current and intact catalog, every stored name counts as active.
     #[boxed_future]
     pub async fn select_names<'a>(
         &'a self,
         selection: NameSelection<'a>,
     ) -> Result<Vec<NameEntry>> {
-        let mut entries = match self.read_catalog(selection).await? {
-            Some(entries) if !self.has_lost_updates(selection, &entries).await? => entries,
+        let mut entries = match self.read_catalog(selection).await {
+            Ok(Some(entries)) if !self.has_lost_updates(selection, &entries).await? => entries,
+            Err(error) if error.code != ErrorCode::Damaged => return Err(error),
             _ => self.create_initial_entries().await?,
         };
         entries.push(NameEntry {

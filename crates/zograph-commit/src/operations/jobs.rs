@@ -87,6 +87,15 @@ impl JobOperation {
                     free_write_id(scope, transaction, &text, true, now_ms)?;
                     transaction.put(WRITE_ID_TREE, write_id, encode_row(&WriteRecord::Fenced));
                 }
+                if write_id.is_none()
+                    && let Some(hash) = find_write_id_hash(transaction, *id).await?
+                {
+                    transaction.put(SETTING_TREE, encode_hash_fence_key(hash), Bytes::new());
+                    let jobs = transaction.snapshot().get_control().jobs.clone();
+                    for job in jobs.iter().filter(|job| job.write_id_hash == Some(hash)) {
+                        abort_job(transaction, job.id, ErrorCode::Conflict, "it was cancelled");
+                    }
+                }
                 abort_job(transaction, *id, ErrorCode::Conflict, "it was cancelled");
             }
             Self::DeleteStatuses(keys) => {
@@ -94,6 +103,7 @@ impl JobOperation {
                     transaction.delete(JOB_TREE, key.clone());
                     transaction.delete(SETTING_TREE, encode_write_id_key(key));
                     transaction.delete(SETTING_TREE, encode_owner_key(key));
+                    transaction.delete(SETTING_TREE, encode_hash_key(key));
                 }
             }
             Self::AbortIfOverdue(id) => {
@@ -148,6 +158,24 @@ pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
 }
 
+/// The key of the hash of a job's write ID, which is all that the earliest releases have stored. The row
+/// exists as long as a status that [`is_restartable`].
+fn encode_hash_key(job_key: &[u8]) -> Bytes {
+    [b"job-hash/", job_key].concat().into()
+}
+
+/// The key of an empty row that keeps any job from opening with a write ID of this hash.
+fn encode_hash_fence_key(write_id_hash: [u8; 16]) -> Bytes {
+    [&b"job-fence/"[..], &write_id_hash].concat().into()
+}
+
+async fn find_write_id_hash(transaction: &Transaction, id: JobId) -> Result<Option<[u8; 16]>> {
+    match transaction.snapshot().get_control().find_job(id) {
+        Some(job) => Ok(job.write_id_hash),
+        None => transaction.get_row(SETTING_TREE, &encode_hash_key(&id.encode_key())).await,
+    }
+}
+
 /// The key of a job's [`JobRequest::owner`].
 pub(crate) fn encode_owner_key(job_key: &[u8]) -> Bytes {
     [b"job-owner/", job_key].concat().into()
@@ -193,6 +221,10 @@ async fn open_job(
             Some(WriteRecord::Committed { version, .. }) => return Ok(Some(version)),
             Some(WriteRecord::Fenced) => return Err(create_fenced_error(write_id)),
             None => free_write_id(scope, transaction, write_id, false, now_ms)?,
+        }
+        let fence_key = encode_hash_fence_key(compute_digest(write_id));
+        if transaction.contains(SETTING_TREE, &fence_key).await? {
+            return Err(create_fenced_error(write_id));
         }
     }
     if !control.is_live && !request.creates_branch {
@@ -256,8 +288,12 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
     if let Some(job) = transaction.snapshot().get_control().find_job(id).filter(|_| !is_closing) {
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
         let write_id_hash = job.write_id_hash;
-        if write_id_hash.is_some() && !is_restartable(&status.state) {
-            transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key()));
+        match write_id_hash {
+            Some(hash) if is_restartable(&status.state) => {
+                transaction.put(SETTING_TREE, encode_hash_key(&id.encode_key()), encode_row(&hash));
+            }
+            Some(_) => transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key())),
+            None => {}
         }
         if let Some(hash) = write_id_hash
             && !matches!(status.state, JobState::Failed(_))

@@ -310,3 +310,13 @@ async fn a_process_that_exits_after_a_deletion_deactivates_the_name() {
     deleter.pause();
     assert_eq!(cluster.list_keys("name-witnesses/active/").len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn branches_are_listed_while_the_log_of_main_is_damaged() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("work", "main").await;
+    writer.get_branch("main").checkpoint().await.unwrap();
+    cluster.advance_time(Duration::ZERO).await;
+    cluster.objects.delete(&Vec::from_iter(cluster.list_keys(".checkpoint"))).await.unwrap();
+    assert_eq!(list_names(&cluster).await, ["main", "work"]);
+}

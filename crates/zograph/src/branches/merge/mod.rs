@@ -308,6 +308,7 @@ impl Merge {
             }
             // A contended merge becomes a job, so that its caller can follow or cancel it.
             if rebase.needs_lease()
+                && !self.is_dry_run_in_backup().await?
                 && let Err(error) = self.open_job().await
                 && error.code != ErrorCode::Throttled
             {
@@ -356,6 +357,12 @@ impl Merge {
             return Err(error);
         }
         decode_outcome(self.database.replay_or_refuse(&self.options, error).await?)
+    }
+
+    /// Such a run opens no job, which would be a write.
+    async fn is_dry_run_in_backup(&self) -> Result<bool> {
+        Ok(self.is_dry_run
+            && self.database.get_branch(&self.options.branch)?.would_detach_backup().await?)
     }
 
     async fn open_job(&mut self) -> Result<&WriteJob> {

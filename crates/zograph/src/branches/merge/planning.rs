@@ -209,6 +209,9 @@ impl Merge {
         if let Ok(result) = tokio::time::timeout(JOBLESS_TIMEOUT, &mut work).await {
             return result;
         }
+        if self.is_dry_run_in_backup().await? {
+            return work.await;
+        }
         let job = self.open_job().await?;
         job.set_progress("find conflicts", 0, None);
         job.prepare_write(work).await

@@ -127,3 +127,24 @@ async fn a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it() 
     assert_eq!(dump_database(&restored).await, dump_database(&source).await);
     run_backup(&source.start_process(), &copy.start_process(), RESCAN).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_dry_run_of_a_merge_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.fork("review", "main").await;
+    writer.commit_fragment("review", upsert_files("f", 3000, 1)).await;
+    writer.compact(json!({"branch": "review"})).await;
+    let destination = source.create_empty_store();
+    try_backup(&source, &destination).await.unwrap();
+    let copy = destination.start_process();
+    let request = |tables| parse(json!({"source": "review", "dry_run": true, "tables": tables}));
+    // This caches everything but the rows of `File`.
+    copy.database.merge_branch(request(json!(["Imports"]))).await.unwrap();
+    copy.fail_reads(Some(".parquet"));
+    let recover = async {
+        sleep(Duration::from_secs(6)).await;
+        copy.fail_reads(None);
+    };
+    futures::join!(copy.database.merge_branch(request(json!(null))), recover).0.unwrap();
+    try_backup(&source, &destination).await.unwrap();
+}

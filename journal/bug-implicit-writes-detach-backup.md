@@ -18,3 +18,6 @@ ends with the request's time limit.
 
 **Test.** `status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup`, `refused_writes_and_dry_runs_of_collections_do_not_write_to_a_backup`,
 `a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it`, `a_slow_dry_run_of_a_merge_does_not_write_to_a_backup`.
+
+**Regression.** A model tester found that a promoted copy which had lost its state refused status calls too. Such a copy refuses nothing now; only a restore
+and a dry run of a merge avoid their jobs there (`a_promoted_copy_that_has_lost_its_state_answers_status_calls`).

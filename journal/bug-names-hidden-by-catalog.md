@@ -26,3 +26,6 @@ intents. A backup and `gc --all-branches` send one more request for each 1,000 n
 
 **Test.** `an_undeleted_branch_is_listed_when_its_first_commit_is_acknowledged`, `backups_and_collections_enter_an_undeleted_branch_without_a_write`,
 `a_repeated_backup_has_a_deleted_branch_that_was_given_up_and_put_back`.
+
+**Regression.** A model tester found that a restore refused a backup whose catalog hides a name, as earlier releases wrote it. The restore now copies
+that name (`a_restore_has_a_branch_that_the_catalog_of_its_backup_hides`).

@@ -383,7 +383,8 @@ impl Branch {
 
     /// Fails if `operation`, which is no explicit write but needs a committer, would detach a backup.
     pub async fn refuse_in_backup(&self, operation: &str) -> Result<()> {
-        if !self.would_detach_backup().await? {
+        // A copy that has lost its state may be a database of its own.
+        if !self.would_detach_backup().await? || !self.is_in_backup() {
             return Ok(());
         }
         let message = format!(

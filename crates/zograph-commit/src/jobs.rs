@@ -3,7 +3,7 @@
 //! An open job protects its files and its base from the collector, and blocks no other writer. Any
 //! process may abort a job that has missed its heartbeats, after which it can never publish.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,6 +51,7 @@ pub struct Job {
     progress: Arc<Mutex<Option<JobProgress>>>,
     /// Why the job is no longer open, once a heartbeat has found out.
     ending: watch::Receiver<Option<Error>>,
+    closing_since: Arc<OnceLock<Instant>>,
     _heartbeats: Task<()>,
 }
 
@@ -198,12 +199,17 @@ impl Job {
     /// Closes a job that makes no commit.
     pub async fn succeed(&self, result: Bytes) -> Result<()> {
         check_length("the result of the job", result.len(), MAX_RESULT_BYTES)?;
-        self.branch.close_job(self.id(), JobState::Succeeded { write_id: None, result }).await
+        self.close(JobState::Succeeded { write_id: None, result }).await
     }
 
     /// Closes the job as failed, unless it has ended. Afterwards it can no longer publish.
     pub async fn fail(&self, error: Error) -> Result<()> {
-        self.branch.close_job(self.id(), JobState::Failed(error)).await
+        self.close(JobState::Failed(error)).await
+    }
+
+    async fn close(&self, state: JobState) -> Result<()> {
+        self.closing_since.get_or_init(Instant::now);
+        self.branch.close_job(self.id(), state).await
     }
 }
 
@@ -348,9 +354,15 @@ impl Branch {
     }
 
     async fn create_handle(&self, id: JobId, timeout: Duration) -> Result<Job> {
-        let progress = Arc::default();
+        let (progress, closing_since) = (Arc::default(), Arc::default());
         let (sender, ending) = watch::channel(None);
-        let heartbeats = self.clone().send_heartbeats(id, timeout, Arc::clone(&progress), sender);
+        let heartbeats = self.clone().send_heartbeats(
+            id,
+            timeout,
+            Arc::clone(&progress),
+            Arc::clone(&closing_since),
+            sender,
+        );
         let heartbeats = self.runtime().spawn(heartbeats);
         let (_, base) = self.read_state().await?;
         let Some(entry) = base.get_control().find_job(id) else {
@@ -367,6 +379,7 @@ impl Branch {
             base,
             progress,
             ending,
+            closing_since,
             _heartbeats: heartbeats,
         })
     }
@@ -376,6 +389,7 @@ impl Branch {
         id: JobId,
         timeout: Duration,
         progress: Arc<Mutex<Option<JobProgress>>>,
+        closing_since: Arc<OnceLock<Instant>>,
         ending: watch::Sender<Option<Error>>,
     ) {
         let interval = (timeout / HEARTBEATS_PER_TIMEOUT).min(MAX_HEARTBEAT_INTERVAL);
@@ -383,6 +397,10 @@ impl Branch {
         loop {
             sleep_until(next_start).await;
             next_start = Instant::now() + interval;
+            // Its refusal would be a record after the job's end. Only a slow close needs heartbeats.
+            if closing_since.get().is_some_and(|time| time.elapsed() < interval) {
+                continue;
+            }
             let renewal = self.renew_job(id, timeout, progress.lock().clone());
             // Long enough for a takeover, which the heartbeat itself may have to make.
             if let Ok(Err(error)) = timeout_at(next_start + interval * 2, renewal).await

@@ -35,7 +35,7 @@ pub(super) struct Baseline {
     /// The position of `main` in the last backup, which has every name that has been inactive since,
     /// except `missing_names`. It is 0 if this backup must look for all names and all objects.
     pub(super) copied_position: u64,
-    /// The names of the source whose head or marker the destination lacks.
+    /// The names of the source whose head or marker the destination may lack.
     pub(super) missing_names: BTreeSet<String>,
     /// The files and intents of the destination, without those that this backup has put.
     pub(super) objects: ListingDigest,

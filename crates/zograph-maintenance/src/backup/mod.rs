@@ -232,17 +232,20 @@ impl Backup {
         }
         let source_state = self.read_source_backup_state().await?;
         let comparison = self.source.compare_heads_with_catalog().await?;
-        let baseline = &self.read_baseline(state, comparison.stored_names.clone()).await?;
+        let mut baseline = self.read_baseline(state, comparison.stored_names.clone()).await?;
         // The copy gets the source's catalog, and would hide the names that this one lacks.
         let selection = NameSelection::ChangedAfter(baseline.copied_position);
         let is_outdated = self.source.is_catalog_outdated(selection).await?;
         if let Some(source_state) = source_state {
-            if is_outdated || !comparison.hidden_names.is_empty() {
+            if is_outdated {
                 let message = "the head of `main` in the source is older than its other branches";
                 return Err(Error::new(ErrorCode::Damaged, message));
             }
-            return self.copy_from_backup(state, baseline, source_state).await;
+            // Nothing may write to this source. The first write or collection of the copy enters them.
+            baseline.missing_names.extend(comparison.hidden_names);
+            return self.copy_from_backup(state, &baseline, source_state).await;
         }
+        let baseline = &baseline;
         if is_outdated {
             self.source.rebuild_catalog().await?;
         }

@@ -148,3 +148,13 @@ async fn a_slow_dry_run_of_a_merge_does_not_write_to_a_backup() {
     futures::join!(copy.database.merge_branch(request(json!(null))), recover).0.unwrap();
     try_backup(&source, &destination).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_promoted_copy_that_has_lost_its_state_answers_status_calls() {
+    let (source, _writer) = Cluster::create(1).await;
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    copy.commit_in_new_epoch("main", json!([upsert_file("a", 1)])).await;
+    copy.objects.delete(&["backup/state".to_owned()]).await.unwrap();
+    assert_eq!(copy.start_process().get_branch("main").resolve_write("x", false).await, Ok(None));
+}

@@ -179,3 +179,20 @@ async fn a_deleted_fork_whose_pin_a_restore_has_lost_stays_readable_within_its_r
     let request = json!({"branch": "work", "version": version, "requests": [scan]});
     cluster.start_process().read(request).await.expect("the deleted fork is unreadable");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_has_a_branch_that_the_catalog_of_its_backup_hides() {
+    let (cluster, writer) = Cluster::create(1).await;
+    let [copy, restored] = [(); 2].map(|()| cluster.create_empty_store());
+    writer.fork("work", "main").await;
+    writer.commit("work", json!([upsert_file("a", 1)])).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    let (key, head) = read_head(&copy, "work").await;
+    let expected = writer.dump("work", None).await;
+    writer.delete_branch("work").await;
+    cluster.advance_time(Duration::ZERO).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    copy.objects.put(&key, head).await.unwrap();
+    try_backup(&copy, &restored).await.unwrap();
+    assert_eq!(restored.start_process().dump("work", None).await, expected);
+}

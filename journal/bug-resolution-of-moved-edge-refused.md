@@ -7,5 +7,5 @@
 - **Fix:** If the edge is dropped, any resolution with the owner's key names it. An opposed one keeps its unit, without that edge.
 - **Cost:** None.
 - **Test:** `resolution_of_a_moved_dangling_edge_drops_it_from_the_unit_that_wins`.
-- **Open:** If the edge's resolution keeps it, the merge is rightly refused, but with the same advice.
-  `refusal_of_a_moved_dangling_edge_asks_for_no_resolution_that_it_has` is expected to fail.
+- **The other direction:** If the edge's resolution keeps it, the merge is rightly refused. The refusal now names the resolution that it
+  contradicts (`refusal_of_a_moved_dangling_edge_asks_for_no_resolution_that_it_has`).

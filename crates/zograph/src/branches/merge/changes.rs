@@ -517,12 +517,32 @@ impl<'a> SideChanges<'a> {
         Ok(true)
     }
 
-    /// Lists the names of the tables that the applied side may have changed.
+    /// Reads the changes of the table of `plan` until one changes the target, the kept side.
+    #[boxed_future]
+    async fn changes_target(&self, plan: &TablePlan) -> Result<bool> {
+        let (mut keys, mut key_count) = (self.scan_keys(plan), 1);
+        while let Some(changes) = self.read_page(plan, &mut keys, key_count).await? {
+            let read_kept =
+                |index: usize| self.kept.get_value(plan.get_table().id, &changes[index].0);
+            let kept_rows = run_sorted_lookups(changes.len(), read_kept).await?;
+            let conflicts = &mut Conflicts::with_policy(Arc::clone(&self.policy));
+            for ((key, change), kept) in changes.iter().zip(kept_rows) {
+                // The merge itself reports an error, unless the decision of a unit avoids it.
+                let row = plan.merge_change(key, change, kept.as_deref(), conflicts);
+                if row.is_ok_and(|row| row.is_target_changed) {
+                    return Ok(true);
+                }
+            }
+            key_count = PAGE_KEY_COUNT;
+        }
+        Ok(false)
+    }
+
+    /// Lists the names of the tables in which a change of the source, the applied side, changes the target.
     pub(super) async fn list_changed_tables(&self) -> Result<Vec<String>> {
         let probe = |position: usize| async move {
             let plan = &self.tables[position];
-            let has_keys = self.scan_keys(plan).read_page(1).await?.is_some();
-            Ok(has_keys.then(|| plan.get_table().name.clone()))
+            Ok(self.changes_target(plan).await?.then(|| plan.get_table().name.clone()))
         };
         Ok(run_concurrently((0..self.tables.len()).map(probe))
             .await?

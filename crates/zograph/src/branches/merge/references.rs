@@ -391,7 +391,8 @@ fn plan_replacement(
         && owner.is_some();
     let is_named = (is_direct && !is_rule_consumed) || (!is_opposed && own_scope == RuleScope::Row);
     let is_lossless = is_restored && owner.is_none();
-    if !is_named && !is_lossless && policy.get_default() == OnConflict::Fail {
+    let is_contradicted = is_restored && is_opposed && own_scope == RuleScope::Row;
+    if !is_named && !is_lossless && !is_contradicted && policy.get_default() == OnConflict::Fail {
         return Err(None);
     }
     if is_opposed && own_scope >= scope {

@@ -496,7 +496,6 @@ async fn contended_merge_blocks_no_writer() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merge names an unchanged table")]
 async fn adopting_merge_does_not_name_an_unchanged_table() {
     let symbols = create_symbols("t@a");
     let harness = diverge(&create_base("s@a"), &symbols, &symbols).await;

@@ -355,7 +355,6 @@ async fn resolution_of_a_moved_dangling_edge_drops_it_from_the_unit_that_wins() 
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "its resolution can replace all rows")]
 async fn refusal_of_a_moved_dangling_edge_asks_for_no_resolution_that_it_has() {
     let base = create_base("s@a") + &create_call("s", "s", "a");
     let left = create_symbols("other@b") + "MATCH (f:File {path: 'a'}) DETACH DELETE f;";

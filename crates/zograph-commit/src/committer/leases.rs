@@ -3,6 +3,9 @@
 //! A job whose plans keep becoming stale asks for a **lease** of the keys that they depend on. Later
 //! writes of those keys wait until a write with the job's write ID is decided, the job ends, or the
 //! lease expires. Like any reservation, a lease only orders requests, so a takeover may forget it.
+//!
+//! A lease that asks for more than [`MAX_LEASE_DURATION`] is **renewable**: it continues for as long as
+//! its job repeats the request. Writes cannot wait that long, so they are refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +27,7 @@ struct Lease {
     job: Option<JobId>,
     started_at: Instant,
     deadline: Instant,
+    is_renewable: bool,
     /// A write with `write_id` has the lease's ticket and is not decided. The lease cannot end then.
     is_in_use: bool,
     waiting_units: PerClass<usize>,
@@ -63,12 +67,12 @@ impl Leases {
             job: write.job,
             started_at: now,
             deadline: now,
+            is_renewable: duration > MAX_LEASE_DURATION,
             is_in_use: false,
             waiting_units: PerClass::default(),
         });
-        let elapsed = now - lease.started_at;
-        lease.deadline =
-            lease.started_at + elapsed.saturating_add(duration).min(MAX_LEASE_DURATION);
+        let start = if lease.is_renewable { now } else { lease.started_at };
+        lease.deadline = start + (now - start).saturating_add(duration).min(MAX_LEASE_DURATION);
         ticket
     }
 
@@ -77,7 +81,7 @@ impl Leases {
         let Some(lease) = self.0.get_mut(&holder) else { return true };
         let has_room = lease.waiting_units[cost.class] < MAX_WAITING_UNITS[cost.class];
         lease.waiting_units[cost.class] += cost.units;
-        has_room
+        has_room && !lease.is_renewable
     }
 
     /// Makes the lease of `job`, which has ended, expire at once.

@@ -511,7 +511,8 @@ impl Transaction {
     }
 
     /// If the evaluation asks for a new plan, writes to what it has read wait for up to `duration`,
-    /// until a write with its write ID has another outcome.
+    /// until a write with its write ID has another outcome. A `duration` above [`MAX_LEASE_DURATION`]
+    /// needs a repeated request within that time, and those writes are refused instead.
     pub fn request_lease(&mut self, duration: Duration) {
         self.lease_duration = Some(duration);
     }

@@ -12,18 +12,19 @@
 //! |---|---|
 //! | `conflict_keys`, `key_filter` | Which writes can affect a plan |
 //! | `changes` | Finds them, and bounds the committer's share |
+//! | `lease` | Acquires and renews a lease |
 
 mod changes;
 mod conflict_keys;
 mod key_filter;
+mod lease;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use zograph_commit::{Error, Job, MAX_LEASE_DURATION, Result, Snapshot, Transaction, WriteError};
+use zograph_commit::{Error, Job, Result, Snapshot, Transaction, WriteError};
 use zograph_graph::Schema;
 use zograph_store::boxed_future;
 
@@ -33,7 +34,8 @@ pub(crate) use self::conflict_keys::{
 };
 use self::conflict_keys::{ConflictKeys, FilterCache};
 pub(crate) use self::key_filter::KeyFilter;
-use crate::payload::{PayloadKind, decode_payload};
+use self::lease::LeaseRenewal;
+pub(crate) use self::lease::evaluate_lease;
 use crate::write::{WriteJob, WriteOptions};
 use crate::{Database, WriteResponse};
 
@@ -41,11 +43,9 @@ use crate::{Database, WriteResponse};
 const CAUGHT_UP_ROW_COUNT: usize = 2_000;
 /// After this many refused or stale plans, a job works under a lease.
 const MAX_OPTIMISTIC_FAILURE_COUNT: usize = 3;
-/// These end a job whose work takes longer than a lease, or that a lease cannot protect.
+/// These end a job that a lease cannot protect.
 const MAX_FAILURE_COUNT: usize = 32;
 const MAX_PLAN_COUNT: usize = 6;
-/// A lease lasts twice as long as the last attempt took, plus this time.
-const LEASE_MARGIN: Duration = Duration::from_secs(2);
 
 /// What one kind of job contributes to [`Rebase::rebase_change_set`].
 #[async_trait::async_trait]
@@ -88,16 +88,9 @@ pub(crate) struct Rebase {
     attempt_start: Instant,
     /// Those of the latest plan.
     keys: Option<Arc<ConflictKeys>>,
+    lease_renewal: Option<LeaseRenewal>,
     /// A plan has left this process without a decision, so it may commit.
     pub(crate) has_undecided_write: bool,
-}
-
-/// Evaluates a request for a lease, given without its first byte. It never commits.
-pub(crate) fn evaluate_lease(payload: &[u8], transaction: &mut Transaction) -> Result<Bytes> {
-    let (keys, duration): (Arc<ConflictKeys>, Duration) = decode_payload(payload)?;
-    keys.list_trees().for_each(|tree| transaction.watch_writes(tree, keys.clone()));
-    transaction.request_lease(duration);
-    Err(request_catch_up())
 }
 
 impl Rebase {
@@ -109,6 +102,7 @@ impl Rebase {
             plan_count: 1,
             attempt_start: Instant::now(),
             keys: None,
+            lease_renewal: None,
             has_undecided_write: false,
         }
     }
@@ -251,6 +245,7 @@ impl Rebase {
         job: Option<&WriteJob>,
         payload: Bytes,
     ) -> Result<(WriteResponse, Bytes)> {
+        self.stop_lease_renewal().await;
         let outcome = match job {
             Some(job) => job.publish_write(&self.options, payload).await,
             None => self.database.submit_write(self.options.clone(), payload).await,
@@ -259,20 +254,20 @@ impl Rebase {
         Ok(outcome?)
     }
 
-    /// Takes a lease for the next attempt if one is due, and can last as long as the last attempt.
-    async fn acquire_lease(&self, job: Option<&Job>) {
+    /// Takes a lease for the next attempt if one is due.
+    async fn acquire_lease(&mut self, job: Option<&Job>) {
         let attempt_time = self.attempt_start.elapsed();
-        let Some(keys) = &self.keys else { return };
-        if !self.needs_lease() || attempt_time > MAX_LEASE_DURATION {
-            return;
+        self.stop_lease_renewal().await;
+        if let Some(keys) = self.keys.as_ref().filter(|_| self.needs_lease()) {
+            let options = WriteOptions { job: job.map(Job::id), ..self.options.clone() };
+            self.lease_renewal =
+                lease::acquire_lease(&self.database, options, keys, attempt_time).await;
         }
-        let payload = PayloadKind::Lease.encode_plan(&(keys, 2 * attempt_time + LEASE_MARGIN));
-        let options = WriteOptions { job: job.map(Job::id), ..self.options.clone() };
-        // A lease lets the writes pass that were admitted before it. The reply to the second request
-        // follows their publication, so the next snapshot has them.
-        for _ in 0..2 {
-            // The request has no effect on the branch, and without a lease the attempt only fails.
-            _ = self.database.submit_write(options.clone(), payload.clone()).await;
+    }
+
+    async fn stop_lease_renewal(&mut self) {
+        if let Some(renewal) = self.lease_renewal.take() {
+            renewal.stop_requests().await;
         }
     }
 }

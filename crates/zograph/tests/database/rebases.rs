@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -362,4 +362,23 @@ async fn a_small_merge_lands_beside_schema_changes_and_rows_that_would_dangle() 
         let outcome = run_beside_clients(harness.merge("work", "main", "source"), write).await;
         assert!(outcome.is_ok(), "beside a {kind}: {outcome:?}");
     }
+}
+
+/// Each merge changes the schema, and each update a row that all read, so one commit makes all other
+/// plans stale. A known issue: the holder of an earlier lease passes the later ones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "code: Conflict")]
+async fn simultaneous_jobs_that_invalidate_each_other_all_land() {
+    let harness = &create_slow_database().await;
+    let branches = Vec::from_iter((0..24).map(|index| format!("branch{index}")));
+    for branch in &branches {
+        harness.fork(branch, "main").await;
+        let creation = format!("CREATE NODE TABLE {branch}(id INT64 PRIMARY KEY)");
+        run_statement(harness, branch, &creation, false).await.unwrap();
+    }
+    try_join_all(branches.iter().map(|it| harness.merge(it, "main", "fail"))).await.unwrap();
+
+    let update = "MATCH (f:File), (first:File {path: 'kept'}) SET f.size = first.size + 1";
+    try_join_all((0..12).map(|_| run_statement(harness, "main", update, true))).await.unwrap();
+    assert_eq!(harness.get_file("main", "gone").await["size"], 13);
 }

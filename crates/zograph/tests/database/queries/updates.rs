@@ -131,7 +131,7 @@ async fn a_job_has_the_effects_result_and_errors_of_an_ordinary_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_is_serialized_after_concurrent_commits_unless_it_outlasts_a_lease() {
+async fn a_job_is_serialized_after_concurrent_commits() {
     let statements = ROW_LOCAL_STATEMENTS.into_iter().chain(OTHER_STATEMENTS.into_iter().take(10));
     for (seed, text) in (0..).zip(statements) {
         let (harness, writer) = create_graph(seed).await;
@@ -166,23 +166,18 @@ async fn a_job_is_serialized_after_concurrent_commits_unless_it_outlasts_a_lease
                         random % 300
                     ),
                 ];
-                get_rows(&writer, &texts[step as usize % texts.len()]).await;
+                let text = &texts[step as usize % texts.len()];
+                // The lease of an attempt that takes over 10 s refuses the write.
+                while let Err(error) = writer.query(QueryRequest::new(text)).await {
+                    assert_eq!(error.code, ErrorCode::Throttled, "{error}");
+                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                }
             }
         };
-        let start = tokio::time::Instant::now();
         let (outcome, ()) = tokio::join!(run_job, write);
         assert!(write_count.get() > 4, "{text}");
-        match outcome {
-            Ok(response) => {
-                compare_with_commit(&harness, text, response.version - 1, Ok(response)).await
-            }
-            Err(error) => {
-                assert!(!ROW_LOCAL_STATEMENTS.contains(&text), "{text}: {error}");
-                assert_error(Err::<(), _>(error), ErrorCode::Conflict, "changed nothing");
-                let run_time = start.elapsed() / 6;
-                assert!(run_time > zograph_commit::MAX_LEASE_DURATION, "{text}: {run_time:?}");
-            }
-        }
+        let response = outcome.unwrap_or_else(|error| panic!("{text}: {error}"));
+        compare_with_commit(&harness, text, response.version - 1, Ok(response)).await;
     }
 }
 

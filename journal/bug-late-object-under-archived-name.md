@@ -2,8 +2,7 @@
 
 **Found by** a model tester of branches and collections.
 
-**How it showed.** A killed fork of a deleted branch left a file with that branch's rows. The simulator's `--topology chain --seed 880` left a final
-checkpoint.
+**How it showed.** A killed fork of a deleted branch left a file with that branch's rows.
 
 **Cause.** A collection never visited an archived name, and a put can land after its process has died.
 

@@ -90,7 +90,11 @@ impl Marks {
         let void_marker_size = encode_void_marker().len() as u64;
         let is_unreachable = move |object: &ObjectInfo| {
             if let Some(final_checkpoint) = FileId::parse_key(&object.key) {
-                return self.is_file_unreachable(roots, final_checkpoint);
+                // Its swap would have raised the bounds past it, so a later head shows that it has lost.
+                let lost_sequences = roots.stored.head.state.control.bounds.min_file_sequence
+                    ..roots.stored.head.sequence;
+                return lost_sequences.contains(&final_checkpoint.sequence)
+                    || self.is_file_unreachable(roots, final_checkpoint);
             }
             parse(object).filter(|_| object.size != void_marker_size).is_some_and(|intent| {
                 is_intent_decided(&roots.stored.head, intent, is_copy)

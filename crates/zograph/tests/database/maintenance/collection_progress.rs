@@ -176,3 +176,18 @@ async fn a_read_that_collections_overtake_reports_no_damage() {
         assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_deletes_the_checkpoint_of_a_finalization_that_has_lost_its_swap() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("agent", "main").await;
+    writer.delete_branch("agent").await;
+    cluster.advance_time(Duration::ZERO).await;
+    let namer = writer.get_branch("agent").create_namer().await.unwrap();
+    let key = namer.generate(writer.database.store().runtime(), FileKind::FinalCheckpoint).to_key();
+    cluster.objects.put(&key, "unpublished".into()).await.unwrap();
+    writer.fork("agent", "main").await;
+    writer.collect_all().await;
+    assert!(cluster.list_keys(&key).is_empty());
+    cluster.assert_undamaged().await;
+}

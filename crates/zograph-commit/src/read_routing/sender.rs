@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::record_follower_times;
@@ -17,7 +17,8 @@ use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, Re
 use super::probes::{PROBE_INTERVAL, classify_failure};
 use super::{ReadClass, ReadRoute, ReadRouter};
 use crate::context::Health;
-use crate::format::Role;
+use crate::format::{Epoch, Role};
+use crate::identity::MIN_COPY_TIME;
 use crate::{Counter, Error, ErrorCode, Result};
 
 /// A read is `throttled` after this many full replicas. It is also the number of silent replicas
@@ -43,6 +44,8 @@ pub(super) struct SenderState {
     /// It outlasts the lease, so that a rare read does not go to a busy committer.
     is_branch_busy: bool,
     is_advancing: bool,
+    /// Since when no answer has come from a head that is advancing.
+    idle_since: Option<Instant>,
     version: u64,
     loaded_process_ids: BTreeSet<u64>,
 }
@@ -264,7 +267,19 @@ impl ReadRouter {
         let read = async {
             let read_sequence = || {
                 let (peers, peer) = (self.peers.clone(), peer.clone());
-                let read = async move { peers.read_second_sequence(&peer.member().address).await };
+                // The replicas of a busy branch seem idle at the start of a step in the reads. Calls to
+                // a witness would then double the step, whereas the gets of this process are shared.
+                let is_idle =
+                    self.sender.lock().idle_since.is_some_and(|it| it.elapsed() >= MIN_COPY_TIME);
+                let read = async move {
+                    if !is_idle
+                        && let Ok(Ok(sequence)) =
+                            timeout(MIN_COPY_TIME, peers.check_own_store(Epoch::default(), 0)).await
+                    {
+                        return Ok(sequence);
+                    }
+                    peers.read_second_sequence(&peer.member().address).await
+                };
                 self.scope.runtime().spawn(read)
             };
             let is_advancing = self.sender.lock().is_advancing;
@@ -346,6 +361,7 @@ impl ReadRouter {
         let mut sender = self.sender.lock();
         sender.is_branch_busy = status.lease_s > 0;
         sender.is_advancing = is_advancing;
+        sender.idle_since = (!is_advancing).then(|| sender.idle_since.unwrap_or_else(Instant::now));
         sender.version = status.version.unwrap_or(sender.version);
         match status.is_loaded {
             true => sender.loaded_process_ids.insert(peer.member().process_id),

@@ -40,6 +40,10 @@ struct Shared {
     /// The delay before each get of a head, by node.
     head_get_delays: Mutex<BTreeMap<usize, Duration>>,
     head_get_count: Mutex<u64>,
+    /// The prefix of the keys whose gets fail, and their error, by node.
+    get_errors: Mutex<BTreeMap<usize, (&'static str, StoreError)>>,
+    /// The delay of each call, by its target.
+    call_delays: Mutex<BTreeMap<usize, Duration>>,
     /// The nodes of one side reach each other and no other node.
     partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
@@ -235,6 +239,8 @@ impl Cluster {
             without_peers: Mutex::default(),
             head_get_delays: Mutex::default(),
             head_get_count: Mutex::default(),
+            get_errors: Mutex::default(),
+            call_delays: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
             read_keys: Mutex::default(),
@@ -296,6 +302,14 @@ impl Cluster {
 
     pub(crate) fn delay_head_gets(&self, index: usize, delay: Duration) {
         self.0.head_get_delays.lock().insert(index, delay);
+    }
+
+    pub(crate) fn fail_gets(&self, index: usize, key_prefix: &'static str, error: StoreError) {
+        self.0.get_errors.lock().insert(index, (key_prefix, error));
+    }
+
+    pub(crate) fn delay_calls(&self, target: usize, delay: Duration) {
+        self.0.call_delays.lock().insert(target, delay);
     }
 
     pub(crate) fn partition_peers(&self, side: Range<usize>) {
@@ -398,6 +412,10 @@ impl Shared {
 #[async_trait]
 impl Backend for Connection {
     async fn get(&self, key: &str) -> Result<Object, StoreError> {
+        let failure = self.shared.get_errors.lock().get(&self.index).cloned();
+        if let Some((_, error)) = failure.filter(|(prefix, _)| key.starts_with(prefix)) {
+            return self.delay(self.shared.describe_get(key), async |_| Err(error)).await;
+        }
         *self.shared.head_get_count.lock() += u64::from(key.contains("heads/"));
         let delay = self.shared.head_get_delays.lock().get(&self.index).copied();
         if let Some(delay) = delay.filter(|_| key.contains("heads/")) {
@@ -503,7 +521,8 @@ impl Transport for Connection {
         };
         let enqueue = |queue: &mut Queue| queue.add_request(Duration::MAX);
         let delay = self.shared.call_queue.lock().as_mut().and_then(enqueue);
-        if let Some(delay) = delay {
+        let route_delay = self.shared.call_delays.lock().get(&target).copied();
+        if let Some(delay) = delay.into_iter().chain(route_delay).reduce(|a, b| a + b) {
             sleep(delay).await;
         }
         if !is_cut_off() {

@@ -17,5 +17,7 @@ mod overload;
 mod probes;
 mod protocol;
 mod read_admission;
+mod replica_faults;
 mod transaction;
 mod turns;
+mod waiting_writes;

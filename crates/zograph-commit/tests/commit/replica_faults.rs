@@ -1,0 +1,187 @@
+//! Faults and delays of replicas that must not make a healthy server refuse requests.
+//! Each expected failure is a known issue of the README.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use zograph_commit::{Counter, ErrorCode, NodeOptions, ReadClass, ReadRoute, Result};
+use zograph_emulator::Profile;
+use zograph_store::StoreError;
+
+use crate::cluster::{Cluster, create_write, run_increments};
+use crate::forwarding::answer_read;
+
+/// Returns an idle cluster whose last node is no member, and so forwards every read.
+async fn start_cluster(member_count: usize) -> Result<Cluster> {
+    let options = NodeOptions::default();
+    let cluster = Cluster::start(3, Profile::S3, member_count + 1, true, options.clone()).await?;
+    cluster.restart_without_address(member_count, options);
+    (0..member_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+    cluster.join_members().await;
+    sleep(Duration::from_secs(20)).await;
+    Ok(cluster)
+}
+
+/// Reads one row through the node `sender`, as a server does.
+async fn read_row(cluster: &Cluster, sender: usize, class: ReadClass) -> Result<Bytes> {
+    let route = ReadRoute { class, ..ReadRoute::default() };
+    match cluster.get_main(sender)?.forward_read(route, || Some("k0".into())).await {
+        Some(result) => result,
+        None => answer_read(cluster.get_node(sender), "k0".into()).await,
+    }
+}
+
+/// Starts `read_count` reads at `rate_per_s`, and returns the codes of those that fail.
+async fn list_read_errors(
+    cluster: &Cluster,
+    sender: usize,
+    class: ReadClass,
+    (read_count, rate_per_s): (u32, u32),
+) -> Vec<ErrorCode> {
+    let reads = (0..read_count).map(|index| async move {
+        sleep(Duration::from_secs(1) * index / rate_per_s).await;
+        read_row(cluster, sender, class).await.err().map(|error| error.code)
+    });
+    join_all(reads).await.into_iter().flatten().collect()
+}
+
+/// Returns the node that answers the next read of `sender`.
+async fn find_first_replica(cluster: &Cluster, sender: usize) -> Result<usize> {
+    read_row(cluster, sender, ReadClass::Normal).await?;
+    let count_reads =
+        |index: &usize| cluster.get_node(*index).get_statistics().get_count(Counter::FollowerReads);
+    Ok((0..sender).max_by_key(count_reads).unwrap_or_default())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [StoreDenied, StoreDenied")]
+async fn a_healthy_server_answers_reads_while_the_store_denies_the_replicas() {
+    let test = async {
+        for (server_count, key_prefix) in [(2, ""), (2, "heads/"), (4, "")] {
+            let cluster =
+                Cluster::start(3, Profile::S3, server_count, true, NodeOptions::default()).await?;
+            (0..server_count)
+                .for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+            cluster.join_members().await;
+            let read = async {
+                sleep(Duration::from_secs(4)).await;
+                let committer = (0..server_count).find(|&index| {
+                    cluster.get_node(index).get_statistics().get_count(Counter::Commits) > 100
+                });
+                let committer = committer.expect("no node is the committer");
+                for index in (0..server_count).filter(|&index| index != committer) {
+                    cluster.fail_gets(index, key_prefix, StoreError::denied("expired token"));
+                }
+                let errors =
+                    list_read_errors(&cluster, committer, ReadClass::Normal, (100, 20)).await;
+                assert_eq!(errors, []);
+
+                cluster.fail_gets(committer, "", StoreError::denied("expired token"));
+                let start = Instant::now();
+                let errors = list_read_errors(&cluster, committer, ReadClass::Normal, (1, 1)).await;
+                assert_eq!(errors, [ErrorCode::StoreDenied]);
+                assert!(start.elapsed() < Duration::from_secs(4), "{:?}", start.elapsed());
+            };
+            tokio::select! {
+                biased;
+                () = read => {}
+                _ = run_increments(&cluster, 0..server_count, 100.0, 6000, 100) => unreachable!(),
+            }
+        }
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the store denied access: policy")]
+async fn a_server_that_cannot_get_the_member_list_reads_locally() {
+    let test = async {
+        for error in [StoreError::denied("policy"), StoreError::unavailable("injected 503")] {
+            let cluster = start_cluster(2).await?;
+            cluster.restart_without_address(2, NodeOptions::default());
+            cluster.fail_gets(2, "cluster/members", error);
+            for max_latency_ms in [2500, 200, 200] {
+                let start = Instant::now();
+                read_row(&cluster, 2, ReadClass::Normal).await?;
+                assert!(start.elapsed().as_millis() < max_latency_ms, "{:?}", start.elapsed());
+                sleep(Duration::from_secs(30)).await;
+            }
+
+            cluster.fail_gets(2, "unused/", StoreError::denied("policy"));
+            assert_eq!(list_read_errors(&cluster, 2, ReadClass::Normal, (30, 1)).await, []);
+            assert!(cluster.sum_counter(Counter::ForwardedReads) > 0);
+        }
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [Throttled")]
+async fn a_failover_to_a_farther_replica_throttles_no_read() {
+    let test = async {
+        const SENDER: usize = 2;
+        let cluster = start_cluster(SENDER).await?;
+        let near_replica = find_first_replica(&cluster, SENDER).await?;
+        cluster.delay_calls(1 - near_replica, Duration::from_millis(25));
+        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
+        cluster.get_node(near_replica).shut_down().await;
+        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [Throttled")]
+async fn reads_recover_after_the_route_to_their_replica_has_become_longer() {
+    let test = async {
+        const SENDER: usize = 1;
+        let cluster = start_cluster(SENDER).await?;
+        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
+        cluster.delay_calls(0, Duration::from_millis(25));
+        list_read_errors(&cluster, SENDER, ReadClass::Normal, (500, 100)).await;
+        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left: [Throttled")]
+async fn reads_with_high_limits_and_small_answers_are_not_throttled() {
+    let test = async {
+        const SENDER: usize = 2;
+        let cluster = start_cluster(SENDER).await?;
+        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Large, (2000, 400)).await, []);
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "later claims are slow")]
+async fn a_replica_without_a_route_to_the_store_delays_only_one_claim() {
+    let test = async {
+        const SENDER: usize = 3;
+        let cluster = start_cluster(SENDER).await?;
+        let replica = find_first_replica(&cluster, SENDER).await?;
+        cluster.disconnect(replica, true, false);
+        let (branch, mut latencies) = (cluster.get_main((replica + 1) % SENDER)?, Vec::new());
+        for index in 0..6 {
+            sleep(Duration::from_secs(20)).await;
+            let start = Instant::now();
+            branch.write(create_write(&format!("w{index}"), "add k0")).await?;
+            latencies.push(start.elapsed());
+        }
+        assert!(
+            latencies[1..].iter().all(|it| it.as_millis() < 700),
+            "later claims are slow: {latencies:?}"
+        );
+        Result::<()>::Ok(())
+    };
+    test.await.unwrap();
+}

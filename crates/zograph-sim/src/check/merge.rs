@@ -30,7 +30,7 @@ pub(super) struct Merged {
 }
 
 /// The columns of a row that count as changed on both sides; `None` is the row's existence.
-type Ambiguity = BTreeSet<Option<ColumnId>>;
+pub(super) type Ambiguity = BTreeSet<Option<ColumnId>>;
 
 /// The dropped tables and columns whose rows or values the other side has changed.
 pub(super) type ModifiedItems = BTreeSet<(Table, Option<ColumnId>)>;
@@ -47,7 +47,7 @@ impl From<Tables> for Merged {
     }
 }
 
-fn list_keys(states: &[Option<&TableState>]) -> BTreeSet<Key> {
+pub(super) fn list_keys(states: &[Option<&TableState>]) -> BTreeSet<Key> {
     states.iter().flatten().flat_map(|state| state.rows.keys().copied()).collect()
 }
 
@@ -211,7 +211,11 @@ impl Merged {
     }
 
     /// The value of a replaced `column` is ambiguous. Without one, so is the row of a replaced table.
-    fn mark_replaced_value(&mut self, (table, key): (Table, Key), column: Option<ColumnId>) {
+    pub(super) fn mark_replaced_value(
+        &mut self,
+        (table, key): (Table, Key),
+        column: Option<ColumnId>,
+    ) {
         let Some(state) = self.tables.0.get_mut(&table) else { return };
         let columns = state.schema.columns.keys().filter(|id| column.is_none_or(|it| it == **id));
         let mut ambiguity = Ambiguity::from_iter(columns.copied().map(Some));
@@ -256,7 +260,7 @@ impl Merged {
         Some(schema)
     }
 
-    fn get_ambiguity(&self, row: (Table, Key)) -> Ambiguity {
+    pub(super) fn get_ambiguity(&self, row: (Table, Key)) -> Ambiguity {
         self.ambiguous_rows.get(&row).cloned().unwrap_or_default()
     }
 

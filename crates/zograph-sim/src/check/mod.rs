@@ -6,6 +6,7 @@
 mod conflicts;
 mod coverage;
 mod merge;
+mod merge_orders;
 mod model;
 mod outcomes;
 mod promises;

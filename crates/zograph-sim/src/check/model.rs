@@ -27,6 +27,8 @@ pub(super) struct State {
     pub(super) change_versions: BTreeMap<i64, u64>,
     /// The result of the query that created this version.
     pub(super) result: QueryRows,
+    /// If a merge has created this version, whether it resolved a conflict.
+    pub(super) has_merge_conflict: Option<bool>,
     /// The rare cases that the commit of this version exercised.
     pub(super) events: Vec<&'static str>,
 }

@@ -2,10 +2,13 @@
 //!
 //! There is exactly one, except that an unavailable merge base may also cause a refusal.
 
+use std::collections::BTreeMap;
+
 use zograph::ErrorCode::{self, Conflict, InvalidRequest, NotFound, VersionExpired};
 use zograph::branches::OnConflict;
 
 use super::merge::Merged;
+use super::merge_orders::list_orders;
 use super::model::{Ancestry, State, extend_ancestry, intersect_ancestries};
 use super::tables::Tables;
 use super::tables::identity::{Renames, match_columns, unify_added_columns};
@@ -146,10 +149,20 @@ impl Timelines {
         on_conflict: OnConflict,
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
-        let base_count = self.find_merge_bases(&common).len();
+        let bases = self.find_merge_bases(&common);
+        let base_count = bases.len();
         let merge = |base: &Merged| sides.clone().merge(base, on_conflict);
-        let mut outcomes = Vec::from_iter(self.compute_base(&common, sides).as_ref().map(merge));
+        let mut base = self.compute_base(&common, sides, &mut BTreeMap::new());
+        if let Some(base) = base.as_mut().filter(|_| base_count > 1) {
+            for pair in [[*source, *target], [*target, *source]] {
+                self.verify_base(base, &bases, pair, renames);
+            }
+        }
+        let mut outcomes = Vec::from_iter(base.as_ref().map(merge));
+        let has_conflict = on_conflict != OnConflict::Fail
+            && base.is_some_and(|base| sides.clone().merge(&base, OnConflict::Fail).is_err());
         for state in outcomes.iter_mut().flatten().flatten() {
+            state.has_merge_conflict = Some(has_conflict);
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
             state.events.extend((source.fork_depth >= 8).then_some("merge_from_depth_8"));
@@ -187,20 +200,34 @@ impl Timelines {
         bases
     }
 
-    /// Merges the merge bases from the whole history, whatever has expired.
-    fn compute_base(&self, common: &Ancestry, sides: &Sides<'_>) -> Option<Merged> {
-        let (renames, tables) = (&sides.renames, sides.get_tables());
-        let mut bases = self.find_merge_bases(common).into_iter();
-        let first = bases.next()?;
-        let (mut merged, mut ancestry) =
-            (first.tables.translate_base(renames).into(), first.ancestry.clone());
-        for next in bases {
-            let base = self.compute_base(&intersect_ancestries(&ancestry, &next.ancestry), sides);
-            merged =
-                Merged::combine_bases(base, merged, &next.tables.translate_base(renames), tables);
-            extend_ancestry(&mut ancestry, &next.ancestry);
+    /// Merges the merge bases from the whole history, whatever has expired, in several orders.
+    fn compute_base(
+        &self,
+        common: &Ancestry,
+        sides: &Sides<'_>,
+        known_bases: &mut BTreeMap<Ancestry, Option<Merged>>,
+    ) -> Option<Merged> {
+        if let Some(base) = known_bases.get(common) {
+            return base.clone();
         }
-        Some(merged)
+        let (renames, tables) = (&sides.renames, sides.get_tables());
+        let merge_in_order = |order: Vec<&State>| {
+            let (first, others) = order.split_first()?;
+            let (mut merged, mut ancestry) =
+                (first.tables.translate_base(renames).into(), first.ancestry.clone());
+            for next in others {
+                let common = intersect_ancestries(&ancestry, &next.ancestry);
+                let base = self.compute_base(&common, sides, known_bases);
+                let right = &next.tables.translate_base(renames);
+                merged = Merged::combine_bases(base, merged, right, tables);
+                extend_ancestry(&mut ancestry, &next.ancestry);
+            }
+            Some(merged)
+        };
+        let orders = list_orders(&self.find_merge_bases(common)).into_iter();
+        let base = orders.filter_map(merge_in_order).reduce(Merged::unite_orders);
+        known_bases.insert(common.clone(), base.clone());
+        base
     }
 
     /// Lists what the product may know of the base from `max_depth` levels of the merge bases' own

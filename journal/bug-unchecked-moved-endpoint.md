@@ -16,7 +16,9 @@ also those that asked the committer for the head.
 - A server whose store has not answered for 1 s asks a third process, a *witness*, so it still forwards requests. Frequent reads share the gets of one witness too.
 
 **Failed attempts.** Without witnesses, a server that had lost its store answered no write, and 40 servers made 6,490 gets for 4,000 reads of an idle branch, against a limit of 800.
-The check also added about 40 ms to the slowest commit of a failover, so a sender now probes the head while a repeated attempt waits. The new schedules showed three older weaknesses:
+The check also added about 40 ms to the slowest commit of a failover, which broke two limits; probing the head meanwhile was not enough.
+So for the first 0.5 s of an epoch on an active branch, a reply needs only the epoch's first head, which the sender reads while it waits.
+ The new schedules showed three older weaknesses:
 requests that an outage had lost held the permits of head reads, a successor without the store began a load that blocked its reads after the outage, and late puts outlived
 the deletion of a failed flush. A permit now ends after 1 s, a successor first reads the head, and the deletion is repeated. More frequent hedges did not help, for lack of budget.
 
@@ -24,6 +26,7 @@ the deletion of a failed flush. A permit now ends after 1 s, a successor first r
 
 - In a cluster of hundreds, a reply shares the check of one that arrived within the spacing below, at most 250 ms. A copy that follows the head that closely can take the commits of that time.
   Waiting for the next get raised the p99 of commits on 800 simulated servers above its limit.
+- The copy is made, and the endpoint moves, within the first 0.5 s of such an epoch.
 - The witness has moved too. A commit is then lost only if the sender's store is also silent for 1 s, and reads are stale for at most 1 s.
 - The head of the copy keeps advancing, because it is replicated or written to. Reads are then stale until the comparison every 10 s. A get for every read would exceed the store's rate for one key.
 - A sender whose own endpoint has moved commits one write in the original, and answers `outcome_unknown`. No read before the commit can tell an up-to-date copy from its original.

@@ -109,7 +109,7 @@ async fn answer_as_committer(
                     generation: committer.get_generation(),
                     credit,
                     times,
-                    sequence: committer.get_applied_sequence(),
+                    sequence: committer.get_required_sequence(),
                     witness: committer.record_sender(address),
                     successors: router.list_successors(),
                 },

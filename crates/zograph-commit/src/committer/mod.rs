@@ -69,11 +69,16 @@ use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
 /// The time for all evaluations of one request. It leaves its sender time to learn the outcome.
 const EVALUATION_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The requests that waited for a new epoch of an active branch are answered within this time. A copy
+/// of the store that has the epoch's first head is no older.
+const FAILOVER_DURATION: Duration = Duration::from_millis(500);
+
 pub(crate) struct Committer {
     scope: BranchScope,
     heads: Arc<HeadTracker>,
     view: Arc<View>,
     epoch: Epoch,
+    start_time: Instant,
     /// Whether the branch had had no commit for an idle timeout when the epoch began.
     is_sparse: bool,
     /// Whether the previous committer had requests through the store.
@@ -134,6 +139,7 @@ impl Committer {
             u64::from(context.options.cold_writes_per_thread_second) * thread_count as u64;
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
+            start_time: Instant::now(),
             is_sparse: stored.head.state.control.is_live
                 && maintenance::is_idle(&stored.head, &context.store),
             had_store_senders: stored.head.has_replies(),
@@ -221,9 +227,13 @@ impl Committer {
         previous.clone()
     }
 
-    /// The sequence of a head that has published every reply so far.
-    pub(crate) fn get_applied_sequence(&self) -> u64 {
-        self.applied_sequence.load(Ordering::SeqCst)
+    /// The sequence that a sender must find in its own store before it passes a reply on: that of a head
+    /// which has published every reply so far, or during a failover that of the epoch's first head.
+    pub(crate) fn get_required_sequence(&self) -> u64 {
+        match !self.is_sparse && self.start_time.elapsed() < FAILOVER_DURATION {
+            true => self.epoch.sequence,
+            false => self.applied_sequence.load(Ordering::SeqCst),
+        }
     }
 
     pub(crate) fn get_generation(&self) -> u64 {

@@ -103,6 +103,15 @@ impl HeadTracker {
         drop(self.fetched.wait_for(|fetched| fetched.0 == epoch && fetched.1 >= sequence).await);
     }
 
+    /// Reads the head in the background, unless a get has returned one of `epoch`.
+    pub(crate) fn prefetch_epoch(self: &Arc<Self>, epoch: Epoch) {
+        if self.fetched.borrow().0 != epoch {
+            let heads = self.clone();
+            let read = async move { drop(heads.poll_head(POLL_INTERVAL / 4).await) };
+            self.scope.runtime().spawn(read).detach();
+        }
+    }
+
     /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.
     pub(crate) fn get_probe_interval(&self, elapsed: Duration) -> Duration {
         let interval = self.scope.store().get_median_get_latency() / 4;

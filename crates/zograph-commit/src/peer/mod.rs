@@ -117,7 +117,7 @@ pub(crate) enum PeerResponse {
         /// For the class of the request.
         credit: Credit,
         times: zograph_store::CommitterTimes,
-        /// The sequence of a head that has published `reply`.
+        /// The sequence of the head that the sender must find in its own store.
         sequence: u64,
         /// A recent sender other than this one.
         witness: Option<String>,

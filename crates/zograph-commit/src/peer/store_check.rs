@@ -32,14 +32,11 @@ const MAX_READ_CHECKS_PER_S: u32 = 50;
 /// that fails is not preferred for as long.
 const WITNESS_DELAY: Duration = Duration::from_secs(1);
 
-const MAX_PROBING_DURATION: Duration = Duration::from_millis(500);
-
 #[derive(Default)]
 pub(super) struct StoreCheck {
     reads: Coalescer,
     /// The epoch and the arrival time of the last reply that has passed its own check.
     confirmed_reply: Observable<Option<(Epoch, Instant)>>,
-    probe_lock: tokio::sync::Mutex<()>,
     /// When the first check since the store's last answer began.
     unanswered_since: Mutex<Option<Instant>>,
     /// From when the next read is checked in this process's store.
@@ -107,17 +104,6 @@ impl PeerClient {
         }
         check.confirmed_reply.send_replace(Some((head.epoch, arrival_time)));
         self.check_common_store()
-    }
-
-    /// Probes the head while a request that a failover has delayed waits for its reply, so that the
-    /// check adds little more. It does nothing if all members together would exceed their rate.
-    pub(crate) async fn probe_for_reply(&self) {
-        let (start, interval) = (Instant::now(), self.heads.get_probe_interval(Duration::ZERO));
-        while interval >= self.get_check_spacing() && start.elapsed() < MAX_PROBING_DURATION {
-            let _guard = self.store_check.probe_lock.lock().await;
-            self.heads.start_probe(false);
-            sleep(interval).await;
-        }
     }
 
     fn get_check_spacing(&self) -> Duration {

@@ -73,18 +73,14 @@ impl Router {
             }
             Box::pin(delivery.run_fallback()).await
         };
-        let is_repeated = may_have_effect.load(Relaxed);
-        let probes = async {
-            if is_repeated {
-                Box::pin(self.peers.probe_for_reply()).await;
-            }
-            pending().await
-        };
+        if may_have_effect.load(Relaxed) {
+            // The first replies after a failover need only this head in the store.
+            self.heads.prefetch_epoch(stored.head.epoch);
+        }
         let (reply, sequence, witness) = tokio::select! {
             biased;
             response = delivery.send_to_peer() => response,
             reply = fallback => return reply,
-            reply = probes => return reply,
         };
         if matches!(reply, Reply::Decided(_))
             && let Err(damage) =
@@ -144,7 +140,7 @@ impl Delivery<'_> {
         latest.is_some_and(|stored| !stored.head.is_held_by(self.attempt.epoch))
     }
 
-    /// Returns the reply, the sequence of a head that has published it if it is decided, and a witness.
+    /// Returns the reply, the sequence that confirms it if it is decided, and a witness.
     async fn send_to_peer(&self) -> (Reply, u64, Option<String>) {
         let (router, head) = (self.router, &self.stored.head);
         let permit = tokio::select! {

@@ -63,6 +63,9 @@ async def redirect_server(cluster, redirects_committer, redirects_intents=True):
 
     async def forward_request(index, request):
         is_swap = request.method == "PUT" and request.path.endswith("heads/main")
+        if is_swap and not redirects_intents:
+            # The other server has the time to find the intent in the original.
+            await asyncio.sleep(0.05)
         if is_swap or redirects_intents:
             endpoints[index] = next_endpoints[index]
         return await endpoints[index].forward_request(request)
@@ -73,6 +76,7 @@ async def redirect_server(cluster, redirects_committer, redirects_intents=True):
     await servers[0].commit_mutations(create_table("Item"))
     for sender in servers * 3:
         await sender.commit_mutations(create_upsert("Item", 0))
+        await asyncio.sleep(0 if redirects_intents else 0.3)
     await asyncio.sleep(0.4)
     committer_index = servers.index((await wait_for_roles(servers, 0))[0])
     index = committer_index if redirects_committer else 1 - committer_index

@@ -24,6 +24,7 @@ mod publisher;
 mod quiet;
 mod recent_batches;
 mod reservations;
+mod resumption;
 mod routes;
 mod scheduler;
 mod sequencer;
@@ -62,6 +63,7 @@ use publisher::EndReason;
 use quiet::QuietState;
 use recent_batches::RecentBatches;
 use reservations::Ticket;
+use resumption::ResumptionTracker;
 use routes::RouteMonitor;
 use scheduler::{COLD_COUNT_PER_THREAD, EvaluationQueue};
 use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
@@ -69,16 +71,11 @@ use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
 /// The time for all evaluations of one request. It leaves its sender time to learn the outcome.
 const EVALUATION_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The requests that waited for a new epoch of an active branch are answered within this time. A copy
-/// of the store that has the epoch's first head is no older.
-const FAILOVER_DURATION: Duration = Duration::from_millis(500);
-
 pub(crate) struct Committer {
     scope: BranchScope,
     heads: Arc<HeadTracker>,
     view: Arc<View>,
     epoch: Epoch,
-    start_time: Instant,
     /// Whether the branch had had no commit for an idle timeout when the epoch began.
     is_sparse: bool,
     /// Whether the previous committer had requests through the store.
@@ -105,8 +102,7 @@ pub(crate) struct Committer {
     unlogged_replies: Mutex<Vec<(u64, ShortReply)>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
-    /// The sequence of the last head of this epoch that the store has applied.
-    applied_sequence: AtomicU64,
+    resumptions: ResumptionTracker,
     /// The addresses of the last two processes that have submitted a request, the latest first.
     recent_senders: Mutex<[Option<String>; 2]>,
     unmerged_run_count: AtomicUsize,
@@ -137,11 +133,11 @@ impl Committer {
             (context.options.max_pending_requests, context.pools.thread_count);
         let cold_writes_per_s =
             u64::from(context.options.cold_writes_per_thread_second) * thread_count as u64;
+        let is_sparse =
+            stored.head.state.control.is_live && maintenance::is_idle(&stored.head, &context.store);
         let committer = Arc::new(Self {
             epoch: stored.head.epoch,
-            start_time: Instant::now(),
-            is_sparse: stored.head.state.control.is_live
-                && maintenance::is_idle(&stored.head, &context.store),
+            is_sparse,
             had_store_senders: stored.head.has_replies(),
             quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(
@@ -166,7 +162,7 @@ impl Committer {
             unlogged_replies: Mutex::default(),
             recent_batches: Mutex::new(RecentBatches::new(context.tables.memory())),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
-            applied_sequence: AtomicU64::new(stored.head.sequence),
+            resumptions: ResumptionTracker::new(stored.head.sequence, !is_sparse),
             recent_senders: Mutex::default(),
             unmerged_run_count: AtomicUsize::new(0),
             has_merge_failed: AtomicBool::new(false),
@@ -227,13 +223,9 @@ impl Committer {
         previous.clone()
     }
 
-    /// The sequence that a sender must find in its own store before it passes a reply on: that of a head
-    /// which has published every reply so far, or during a failover that of the epoch's first head.
+    /// The sequence that a sender must find in its own store before it passes a reply on.
     pub(crate) fn get_required_sequence(&self) -> u64 {
-        match !self.is_sparse && self.start_time.elapsed() < FAILOVER_DURATION {
-            true => self.epoch.sequence,
-            false => self.applied_sequence.load(Ordering::SeqCst),
-        }
+        self.resumptions.get_sequence()
     }
 
     pub(crate) fn get_generation(&self) -> u64 {

@@ -4,7 +4,6 @@
 //! *confirms* the intents that are known to be durable, and names no others.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -259,7 +258,7 @@ impl Publisher {
         // A restore between an intent's put and its swap deletes the intent, and can put back the
         // head that the swap replaces, with the same ETag.
         self.pipeline.repair_confirmed_intents(&stored.head, MIN_COPY_TIME);
-        self.committer.applied_sequence.store(stored.head.sequence, SeqCst);
+        self.committer.resumptions.record_head(&previous.head, &stored.head);
         if let Some(start) = self.swaps.get_round_start() {
             self.committer.heads.guard.record_confirmation(previous.head.sequence, start);
             self.committer.heads.guard.record_confirmation(stored.head.sequence, start);

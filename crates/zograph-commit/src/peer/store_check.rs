@@ -8,15 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{PeerClient, PeerRequest, PeerResponse};
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::{Coalescer, POLL_INTERVAL};
-use crate::identity::MIN_COPY_TIME;
-use crate::observable::Observable;
 use crate::{Lane, Result};
 
 /// The background check continues without the committer's head after this time.
@@ -35,8 +32,6 @@ const WITNESS_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct StoreCheck {
     reads: Coalescer,
-    /// The epoch and the arrival time of the last reply that has passed its own check.
-    confirmed_reply: Observable<Option<(Epoch, Instant)>>,
     /// When the first check since the store's last answer began.
     unanswered_since: Mutex<Option<Instant>>,
     /// From when the next read is checked in this process's store.
@@ -59,9 +54,17 @@ impl PeerClient {
 
     /// Returns the sequence of the head in this process's store. Fails with `Damaged` if that head does
     /// not continue the one with `epoch` and `sequence`, unless `sequence` is 0.
-    pub(crate) async fn check_own_store(&self, epoch: Epoch, sequence: u64) -> Result<u64> {
+    ///
+    /// A witness is not `is_paced`, because few processes are one.
+    pub(crate) async fn check_own_store(
+        &self,
+        epoch: Epoch,
+        sequence: u64,
+        is_paced: bool,
+    ) -> Result<u64> {
         self.heads.guard.record_reported_sequence(sequence);
-        let result = self.read_own_head().await;
+        let result =
+            if is_paced { self.read_own_head().await } else { self.heads.read_head().await };
         if let Ok(Some(stored)) = &result
             && sequence > 0
             && stored.head.descends_from(sequence, epoch) == Some(false)
@@ -75,8 +78,7 @@ impl PeerClient {
     }
 
     /// Returns once a second store has the head with `sequence`, on which a reply of the committer of
-    /// `head` rests. Fails only with `Damaged`: a check without an answer is no pass. In a large cluster, a
-    /// reply also passes if one that arrived less than the time of a copy before it has.
+    /// `head` rests. Fails only with `Damaged`: a check without an answer is no pass.
     pub(crate) async fn confirm_reply(
         &self,
         head: &Head,
@@ -85,25 +87,15 @@ impl PeerClient {
     ) -> Result<()> {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
         let find_witness = || witness.or_else(|| self.find_witness(address));
-        let (check, arrival_time) = (&self.store_check, Instant::now());
-        // Waiting for the next get would delay most commits of a large cluster. That get is still made.
-        let max_age = self.get_check_spacing().min(MIN_COPY_TIME);
-        let is_recent = |reply: &Option<(Epoch, Instant)>| {
-            reply.is_some_and(|(epoch, time)| epoch == head.epoch && time + max_age > arrival_time)
-        };
         self.heads.guard.record_reported_sequence(sequence);
         tokio::select! {
             biased;
             () = self.heads.wait_for_fetched_head(head.epoch, sequence) => {
-                *check.unanswered_since.lock() = None;
+                *self.store_check.unanswered_since.lock() = None;
+                self.check_common_store()
             }
-            result = self.check_second_store(Some(head), sequence, find_witness) => {
-                result?;
-            }
-            () = check.confirmed_reply.wait_for(is_recent).map(drop) => return self.check_common_store(),
+            result = self.check_second_store(Some(head), sequence, find_witness) => result.map(drop),
         }
-        check.confirmed_reply.send_replace(Some((head.epoch, arrival_time)));
-        self.check_common_store()
     }
 
     fn get_check_spacing(&self) -> Duration {
@@ -148,7 +140,7 @@ impl PeerClient {
         let check_locally = async {
             loop {
                 let epoch = head.map_or_else(Epoch::default, |head| head.epoch);
-                if let Ok(own_sequence) = self.check_own_store(epoch, sequence).await {
+                if let Ok(own_sequence) = self.check_own_store(epoch, sequence, true).await {
                     *unanswered_since.lock() = None;
                     return Ok(own_sequence);
                 }
@@ -169,11 +161,18 @@ impl PeerClient {
         }
     }
 
-    /// Returns the first replica that answers, other than this process and the one at `address`.
+    /// Returns the first replica that answers, other than this process, the one at `address` and the
+    /// committer, whose failure is a common cause of a head that does not advance.
     fn find_witness(&self, address: &str) -> Option<String> {
         let replicas = self.scope.rank_replicas();
         let others = replicas.iter().filter(|peer| peer.is_responsive() && !peer.is_local());
-        others.map(|peer| &peer.member().address).find(|other| *other != address).cloned()
+        let known = self.heads.get_latest();
+        let is_committer = |other: &String| {
+            let role = known.as_ref().map(|stored| &stored.head.role);
+            matches!(role, Some(Role::Held { address: Some(it), .. }) if it == other)
+        };
+        let mut addresses = others.map(|peer| &peer.member().address);
+        addresses.find(|other| *other != address && !is_committer(other)).cloned()
     }
 
     async fn ask_witness(&self, address: &str, head: &Head, sequence: u64) -> Option<u64> {

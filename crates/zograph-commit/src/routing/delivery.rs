@@ -73,8 +73,8 @@ impl Router {
             }
             Box::pin(delivery.run_fallback()).await
         };
-        if may_have_effect.load(Relaxed) {
-            // The first replies after a failover need only this head in the store.
+        if !stored.head.is_quiet && self.peers.has_remote_committer(&stored.head) {
+            // On a busy branch, no reply then waits for a get.
             self.heads.prefetch_epoch(stored.head.epoch);
         }
         let (reply, sequence, witness) = tokio::select! {

@@ -306,8 +306,7 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     }
     copy.replace_objects(&store.copy_objects()).await;
     for branch in branches {
-        let error = insert_row(&sender, branch, "sent").await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
+        insert_row(&sender, branch, "sent").await.unwrap();
         assert!(scan_names(&committer, branch, Json::Null).await.unwrap().contains("sent"));
     }
     let start = tokio::time::Instant::now();

@@ -13,6 +13,8 @@ modification time stands for it.
 
 **Rejected.** The head's modification time alone: every pin, compaction and collection would postpone the expiry.
 
+The first fix counted only `Date` as a report of the time, so a tester stopped all commits with a gateway that ceased to send it. A probe counts too.
+
 **What remains.** A commit's time precedes its publication, so while the store delays a commit, a read at a time within that delay can change.
 
 **Cost.** One round trip for a commit that arrives during an outage, one or two gets for each expired branch, and about 15 bytes in a head. A branch whose committer

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import threading
+import time
 
 import pytest
 
@@ -64,6 +65,26 @@ def test_long_polls_take_no_connection_from_writes(monkeypatch):
 
     with ScriptedServer(hold_poll, COMMITTED) as server:
         assert asyncio.run(write_beside_poll(server.url)).version is not None
+
+
+def test_streams_wait_for_a_connection(monkeypatch):
+    monkeypatch.setattr(_asyncio_transport, "_MAX_CONNECTIONS_PER_SERVER", 1)
+    lock, overlaps = threading.Lock(), []
+
+    def refuse_slowly():
+        overlaps.append(lock.locked())
+        with lock:
+            time.sleep(0.02)
+        return CONFLICT
+
+    async def open_streams(url):
+        async with zograph.AsyncClient(url) as client:
+            calls = (client.query_arrow("RETURN 1") for _ in range(5))
+            await asyncio.gather(*calls, return_exceptions=True)
+
+    with ScriptedServer(refuse_slowly) as server:
+        asyncio.run(open_streams(server.url))
+    assert overlaps == [False] * 5
 
 
 def test_a_slow_transaction_gets_a_copy(create_client):

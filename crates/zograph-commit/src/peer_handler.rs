@@ -73,7 +73,7 @@ async fn answer_request(
             PeerResponse::Head(stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
         PeerRequest::CheckStore { sequence } => PeerResponse::StoreSequence(
-            Box::pin(branch.0.peers.check_own_store(epoch, sequence, false)).await?,
+            Box::pin(branch.0.peers.check_own_store(epoch, sequence, true)).await?,
         ),
         request => return answer_as_committer(branch, epoch, request).await,
     })

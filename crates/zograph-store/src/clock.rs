@@ -164,6 +164,7 @@ impl StoreClock {
         }
         (state.modification, state.is_contradicted) = (Some(sample), false);
         state.record_sample(sample);
+        self.1.notify_waiters();
     }
 
     /// Whether the estimates may be wrong until the next modification time.
@@ -174,7 +175,10 @@ impl StoreClock {
     /// Whether the last response is so old that a commit would get its time instead of the present one.
     pub(crate) fn is_stale(&self) -> bool {
         let max_age_ms = u128::from(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
-        self.0.lock().response.is_some_and(|it| it.end.elapsed().as_millis() > max_age_ms)
+        let is_old = |sample: Sample| sample.end.elapsed().as_millis() > max_age_ms;
+        let state = self.0.lock();
+        // Only probes report the time once a gateway stops sending `Date`.
+        state.response.is_some_and(is_old) && state.modification.is_none_or(is_old)
     }
 
     /// Returns once the clock is not [stale](Self::is_stale).
@@ -221,6 +225,18 @@ mod tests {
         advance(Duration::from_millis(250)).await;
         *store_ms += store_step_ms;
         clock.record_response_time(*store_ms / 1000 * 1000, Instant::now());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_probe_refreshes_the_clock_after_responses_have_lost_their_date() {
+        let clock = StoreClock::default();
+        clock.record_response_time(START_MS, Instant::now());
+        advance(Duration::from_secs(10)).await;
+        assert!(clock.is_stale());
+        let probe = async { clock.record_modification_time(START_MS + 10_000, Instant::now()) };
+        let wait = tokio::time::timeout(Duration::from_secs(1), clock.wait_for_response());
+        assert!(futures::join!(wait, probe).0.is_ok() && !clock.is_stale());
+        assert_eq!(clock.estimate_commit_time_ms(), Some(START_MS + 10_000));
     }
 
     #[tokio::test(start_paused = true)]

@@ -152,7 +152,7 @@ class Dispatcher:
                 request.body,
                 timeout_s,
                 request.is_streamed,
-                is_limited=not (request.wait_s or request.is_streamed or request.path == "/readyz"),
+                is_limited=not (request.wait_s or request.path == "/readyz"),
             )
         except (NotSentError, ReplyLostError):
             server.failure_time = time.monotonic()

@@ -29,6 +29,9 @@ const MAX_READ_CHECKS_PER_S: u32 = 50;
 /// that fails is not preferred for as long.
 const WITNESS_DELAY: Duration = Duration::from_secs(1);
 
+/// Few processes are witnesses, so their gets may be closer than those of all members.
+const MAX_WITNESS_SPACING: Duration = Duration::from_millis(20);
+
 #[derive(Default)]
 pub(super) struct StoreCheck {
     reads: Coalescer,
@@ -43,28 +46,27 @@ impl PeerClient {
     /// Like [`HeadTracker::read_head`](crate::heads::HeadTracker::read_head), at a rate that every
     /// member can sustain at once.
     pub(crate) async fn read_own_head(&self) -> Result<Option<Arc<StoredHead>>> {
+        self.read_spaced_head(self.get_check_spacing()).await
+    }
+
+    async fn read_spaced_head(&self, spacing: Duration) -> Result<Option<Arc<StoredHead>>> {
         let heads = self.heads.clone();
         let read = async move || heads.read_head().await.map(drop);
-        self.store_check
-            .reads
-            .refresh(self.scope.runtime(), self.get_check_spacing(), read)
-            .await?;
+        self.store_check.reads.refresh(self.scope.runtime(), spacing, read).await?;
         self.heads.get_known_head()
     }
 
     /// Returns the sequence of the head in this process's store. Fails with `Damaged` if that head does
     /// not continue the one with `epoch` and `sequence`, unless `sequence` is 0.
-    ///
-    /// A witness is not `is_paced`, because few processes are one.
     pub(crate) async fn check_own_store(
         &self,
         epoch: Epoch,
         sequence: u64,
-        is_paced: bool,
+        is_witness: bool,
     ) -> Result<u64> {
         self.heads.guard.record_reported_sequence(sequence);
-        let result =
-            if is_paced { self.read_own_head().await } else { self.heads.read_head().await };
+        let max_spacing = if is_witness { MAX_WITNESS_SPACING } else { Duration::MAX };
+        let result = self.read_spaced_head(self.get_check_spacing().min(max_spacing)).await;
         if let Ok(Some(stored)) = &result
             && sequence > 0
             && stored.head.descends_from(sequence, epoch) == Some(false)
@@ -140,7 +142,7 @@ impl PeerClient {
         let check_locally = async {
             loop {
                 let epoch = head.map_or_else(Epoch::default, |head| head.epoch);
-                if let Ok(own_sequence) = self.check_own_store(epoch, sequence, true).await {
+                if let Ok(own_sequence) = self.check_own_store(epoch, sequence, false).await {
                     *unanswered_since.lock() = None;
                     return Ok(own_sequence);
                 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde_json::{Value as Json, json};
 use tokio::time::sleep;
-use zograph::{Database, NodeOptions, PayloadEvaluator};
+use zograph::{Database, ErrorCode, NodeOptions, PayloadEvaluator};
+use zograph_commit::JobRequest;
 
 use crate::identity::{IDLE_DELAY, create_database, insert_row, send_call};
 use crate::process::SharedStore;
@@ -80,4 +81,23 @@ async fn the_idle_timeout_of_a_branch_starts_at_the_publication_of_its_last_comm
         sleep(Duration::from_secs(if has_later_swap { 14 } else { 21 })).await;
         assert_eq!(collect_expired_branches(&store).await, json!(["agent"]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the dead job holds its write ID")]
+async fn a_dead_job_frees_its_write_id_after_a_backward_step_of_the_clock() {
+    let store = SharedStore::create(1, &Objects::new()).await;
+    // The clock of a store starts at its creation, so that of the second is an hour behind.
+    let database = create_database(&store, "old").await;
+    sleep(Duration::from_secs(3600)).await;
+    let request = JobRequest { write_id: Some("w".into()), ..JobRequest::new("update") };
+    drop(database.node().get_branch("main").unwrap().open_job(request).await.unwrap());
+    sleep(Duration::from_secs(4)).await;
+    let corrected_store = SharedStore::create(2, &store.copy_objects()).await;
+    sleep(Duration::from_secs(15)).await;
+    let request = json!({"write_id": "w"});
+    let status = send_call(&corrected_store.start_process(), "get_write_status", request).await;
+    let is_held = status.as_ref().is_err_and(|error| error.code == ErrorCode::WriteInProgress);
+    assert!(!is_held, "the dead job holds its write ID");
+    assert_eq!(status.unwrap()["status"], "not_committed");
 }

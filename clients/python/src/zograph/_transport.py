@@ -69,7 +69,8 @@ class Transport(Protocol):
         """Sends the request at most once. Raises `NotSentError` or `ReplyLostError`.
 
         If `is_streamed`, `timeout_s` applies to each chunk of the response. Only a request that
-        `is_limited` counts toward a limit on connections, or waits for one. A stream counts until its headers arrive.
+        `is_limited` counts toward a limit on connections, or waits for one. A stream counts until
+        its headers arrive.
         """
 
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> Task[T]: ...

@@ -20,6 +20,8 @@ also those that asked the committer for the head.
 
 - A get after every reply, which is exact. It added about 40 ms to the slowest commit of a failover, and broke the limits of up to three fault tests in each of five builds. Probing the head meanwhile,
   sharing a check between close replies, and exempting the start of an epoch were not enough.
+- With one witness for each check, two servers without the store asked each other, as a tester found. A check now asks the further replicas too
+  (`two_senders_without_the_store_get_the_outcomes_of_their_writes`).
 - Without witnesses, a server that had lost its store answered no write, and 40 servers made 6,490 gets for 4,000 reads of an idle branch, against a limit of 800.
 
 The new schedules showed three older weaknesses. Requests that an outage had lost held the permits of head reads, a successor without the store began a load that blocked its reads after
@@ -32,7 +34,8 @@ the outage, and late puts outlived the deletion of a failed flush. A permit now 
 - A sender whose own endpoint has moved commits in the original. No read before the commit can tell an up-to-date copy from its original.
   A put by the sender and a get by the committer before every commit could; that was not built.
 
-**Cost.** One get's latency for a forwarded write after a pause, and one more get or call for a forwarded read of a quiet branch.
+**Cost.** One get's latency for a forwarded write after a pause, and one more get or call for a forwarded read of a quiet branch. If only the committer still has the store,
+the writes of other servers commit, and end in `outcome_unknown` after 22 s.
 
 **Tests.** `moved_endpoints.rs` of the format tests, and `test_commit_is_not_lost_if_committer_is_redirected_before_swap`.
 `a_commit_in_a_copy_that_follows_a_busy_head_is_not_acknowledged` is expected to fail.

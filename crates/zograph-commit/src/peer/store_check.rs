@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -88,7 +90,7 @@ impl PeerClient {
         witness: Option<String>,
     ) -> Result<()> {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
-        let find_witness = || witness.or_else(|| self.find_witness(address));
+        let list_witnesses = || witness.into_iter().chain(self.list_witnesses(address)).collect();
         self.heads.guard.record_reported_sequence(sequence);
         tokio::select! {
             biased;
@@ -96,7 +98,7 @@ impl PeerClient {
                 *self.store_check.unanswered_since.lock() = None;
                 self.check_common_store()
             }
-            result = self.check_second_store(Some(head), sequence, find_witness) => result.map(drop),
+            result = self.check_second_store(Some(head), sequence, list_witnesses) => result.map(drop),
         }
     }
 
@@ -120,14 +122,14 @@ impl PeerClient {
             !is_due && check.witness_failed_at.lock().is_none_or(|it| now > it + WITNESS_DELAY)
         };
         if let Some(head) = head.filter(|_| prefers_witness)
-            && let Some(witness) = self.find_witness(address)
+            && let Some(witness) = self.list_witnesses(address).into_iter().next()
         {
             match timeout(self.get_peer_read_timeout(), self.ask_witness(&witness, head, 0)).await {
                 Ok(Some(sequence)) => return Ok(sequence),
                 _ => *check.witness_failed_at.lock() = Some(Instant::now()),
             }
         }
-        self.check_second_store(head, 0, || self.find_witness(address)).await
+        self.check_second_store(head, 0, || self.list_witnesses(address)).await
     }
 
     /// Repeats [`check_own_store`](Self::check_own_store) until it has a result, here or on a witness.
@@ -135,7 +137,7 @@ impl PeerClient {
         &self,
         head: Option<&Head>,
         sequence: u64,
-        find_witness: impl FnOnce() -> Option<String>,
+        list_witnesses: impl FnOnce() -> Vec<String>,
     ) -> Result<u64> {
         let unanswered_since = &self.store_check.unanswered_since;
         let start = *unanswered_since.lock().get_or_insert_with(Instant::now);
@@ -153,8 +155,13 @@ impl PeerClient {
         let check_remotely = async {
             sleep_until((start + WITNESS_DELAY).max(Instant::now() + self.get_peer_read_timeout()))
                 .await;
-            let (head, witness) = head.zip(find_witness())?;
-            self.ask_witness(&witness, head, sequence).await
+            // A witness may have lost the store too, so each further one is asked a little later.
+            let (head, delay) = (head?, self.get_peer_read_timeout());
+            let calls = list_witnesses().into_iter().zip(0..).map(|(witness, index)| async move {
+                sleep(delay * index).await;
+                self.ask_witness(&witness, head, sequence).await
+            });
+            FuturesUnordered::from_iter(calls).filter_map(std::future::ready).next().await
         };
         tokio::select! {
             biased;
@@ -163,9 +170,9 @@ impl PeerClient {
         }
     }
 
-    /// Returns the first replica that answers, other than this process, the one at `address` and the
+    /// Lists the replicas that answer, other than this process, the one at `address` and the
     /// committer, whose failure is a common cause of a head that does not advance.
-    fn find_witness(&self, address: &str) -> Option<String> {
+    fn list_witnesses(&self, address: &str) -> Vec<String> {
         let replicas = self.scope.rank_replicas();
         let others = replicas.iter().filter(|peer| peer.is_responsive() && !peer.is_local());
         let known = self.heads.get_latest();
@@ -173,8 +180,8 @@ impl PeerClient {
             let role = known.as_ref().map(|stored| &stored.head.role);
             matches!(role, Some(Role::Held { address: Some(it), .. }) if it == other)
         };
-        let mut addresses = others.map(|peer| &peer.member().address);
-        addresses.find(|other| *other != address && !is_committer(other)).cloned()
+        let addresses = others.map(|peer| &peer.member().address);
+        addresses.filter(|other| *other != address && !is_committer(other)).cloned().collect()
     }
 
     async fn ask_witness(&self, address: &str, head: &Head, sequence: u64) -> Option<u64> {

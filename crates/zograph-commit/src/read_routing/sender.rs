@@ -273,8 +273,11 @@ impl ReadRouter {
                     self.sender.lock().idle_since.is_some_and(|it| it.elapsed() >= MIN_COPY_TIME);
                 let read = async move {
                     if !is_idle
-                        && let Ok(Ok(sequence)) =
-                            timeout(MIN_COPY_TIME, peers.check_own_store(Epoch::default(), 0)).await
+                        && let Ok(Ok(sequence)) = timeout(
+                            MIN_COPY_TIME,
+                            peers.check_own_store(Epoch::default(), 0, false),
+                        )
+                        .await
                     {
                         return Ok(sequence);
                     }

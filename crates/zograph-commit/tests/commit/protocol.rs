@@ -113,6 +113,17 @@ async fn writes_survive_a_disconnected_committer() -> Result<()> {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_senders_without_the_store_get_the_outcomes_of_their_writes() -> Result<()> {
+    let cluster = start_cluster(4, true).await?;
+    cluster.join_members().await;
+    run_increments(&cluster, 0..4, 20.0, 8, 1).await?;
+    (2..4).for_each(|index| cluster.disconnect(index, true, false));
+    let outcomes = run_increments(&cluster, 2..4, 2.0, 8, 1).await?;
+    assert!(outcomes.iter().all(|(_, latency)| *latency < Duration::from_secs(3)));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_through_the_store_to_a_failed_committer() -> Result<()> {
     let cluster = start_cluster(40, true).await?;
     let fault = async {

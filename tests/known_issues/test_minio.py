@@ -67,6 +67,8 @@ async def test_abandoned_put_does_not_replace_acknowledged_one_on_minio(cluster)
     """The bug is a race in MinIO. The control is the emulator."""
     await (cluster.start_emulator() if cluster.is_control else start_minio(cluster))
     result = await cluster.run_command("check-store", "--store", STORE_URL, "--json")
+    if result.status == 6:
+        raise TimeoutError(f"the store was unavailable: {result}")
     lines = result.content.splitlines()
     [report] = (json.loads(line) for line in lines if line.startswith(b'{"problems"'))
     check_behavior(all("acknowledged put" not in it for it in report["problems"]), str(report))

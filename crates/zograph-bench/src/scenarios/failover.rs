@@ -190,6 +190,10 @@ impl FailoverOptions {
         );
         while Instant::now() + self.fault_duration < end {
             let server_indexes = self.find_targets(cluster).await?;
+            // A fault after the load would test nothing.
+            if Instant::now() >= end {
+                break;
+            }
             let mut counters_before = TakeoverCounters::read(cluster).await;
             if matches!(self.fault, Some(ServerFault::Exit | ServerFault::Kill)) {
                 server_indexes.iter().for_each(|index| counters_before.reset_server(*index));

@@ -231,6 +231,16 @@ async fn a_listing_skips_empty_pages_and_foreign_keys() {
 }
 
 #[tokio::test]
+async fn a_listing_whose_token_does_not_advance_is_an_error() {
+    let trailer = "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>";
+    // Hedges take responses too.
+    let server = MockServer::start(vec![format_listing(&[], trailer); 100]).await;
+    let store = Store::new(Arc::new(server.create_backend()), Runtime::system());
+    let error = store.list("data/").await.unwrap_err();
+    assert!(error.to_string().contains("repeats its continuation token"), "{error}");
+}
+
+#[tokio::test]
 async fn a_partial_batch_delete_is_a_transient_error() {
     let body = "<DeleteResult><Deleted><Key>db/a</Key></Deleted><Error><Key>db/b</Key>\
                 <Code>InternalError</Code><Message>m</Message></Error></DeleteResult>";

@@ -21,3 +21,4 @@ checked.
 does.
 
 **Test.** `another_project_root_with_the_same_name_needs_the_repository_option`.
+`another_project_root_is_refused_for_files_without_a_recorded_root` is expected to fail.

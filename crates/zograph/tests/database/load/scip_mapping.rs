@@ -304,3 +304,17 @@ async fn prune_refuses_an_index_that_lacks_its_last_document() {
     let result = import_with_prune(&database, truncated).await;
     assert!(result.is_err(), "the truncated index pruned a file");
 }
+
+/// A known issue: see `journal/bug-import-overwrites-project-with-same-name.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other project pruned the files")]
+async fn another_project_root_is_refused_for_files_without_a_recorded_root() {
+    let database = Cluster::new(1).open_database().await;
+    import_documents(&database, vec![], false).await.unwrap();
+    // Like an import by an earlier release, this writes no record.
+    let row = json!({"path": "server/shop.py", "repository": "server", "content_hash": ""});
+    commit_json(&database, json!([{"op": "insert", "table": "File", "row": row}])).await.unwrap();
+    let result =
+        import_with_prune(&database, encode_empty_file("file:///bank/server", "a.py")).await;
+    assert!(result.is_err(), "the other project pruned the files");
+}

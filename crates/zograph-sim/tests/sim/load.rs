@@ -64,7 +64,7 @@ fn exit_of_the_committer_delays_requests_briefly() {
 #[test]
 #[should_panic(expected = "only known limits are missed")]
 fn graceful_exit_delays_no_read_for_long() {
-    check_known_issue(CommitterExit, false, 8, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
+    check_known_issue(CommitterExit, false, 8, &[LOOKUP_LIMITS]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use zograph_graph::{ColumnType, ScalarType};
 use crate::catalog::{Catalog, Table};
 use crate::plan::{Branch, Expression, Kind, Operation, Plan, Slot, Step};
 use crate::types::Type;
-use crate::value::Value;
+use crate::value::{LABEL_FIELD, Value, escape_field_name};
 
 /// A record with more fields is [`ResultType::Mixed`], which bounds the size of a type.
 const MAX_FIELD_COUNT: usize = 2_048;
@@ -42,8 +42,9 @@ impl ResultType {
 
     fn from_table(table: &Table) -> Self {
         let columns = table.columns.iter();
-        let columns = columns.map(|it| (it.name.to_string(), Self::from_column(it.column_type)));
-        let label = ("_label".to_owned(), Self::Scalar(ScalarType::String));
+        let columns = columns
+            .map(|it| (escape_field_name(&it.name).into(), Self::from_column(it.column_type)));
+        let label = (LABEL_FIELD.to_owned(), Self::Scalar(ScalarType::String));
         Self::Record(std::iter::once(label).chain(columns).collect())
     }
 

@@ -143,12 +143,15 @@ pub fn annotate_list<'a>(elements: impl IntoIterator<Item = &'a Value>) -> Json 
     }
 }
 
-fn annotate_map<'a>(entries: impl IntoIterator<Item = (&'a str, Json)>) -> Json {
+fn annotate_map(entries: impl IntoIterator<Item = (impl Into<String>, Json)>) -> Json {
     let entries = entries.into_iter().filter(|(_, annotation)| !annotation.is_null());
-    let fields: Map<_, _> = entries.map(|(key, annotation)| (key.to_owned(), annotation)).collect();
+    let fields: Map<_, _> = entries.map(|(key, annotation)| (key.into(), annotation)).collect();
     if fields.is_empty() { Json::Null } else { fields.into() }
 }
 
 fn annotate_entity(entity: &Entity) -> Json {
-    annotate_map(entity.list_columns().map(|(name, value)| (name, value.to_annotation())))
+    let columns = entity.list_columns();
+    annotate_map(
+        columns.map(|(name, value)| (super::escape_field_name(name), value.to_annotation())),
+    )
 }

@@ -1,5 +1,7 @@
 //! Conversions to and from stored values and JSON.
 
+use std::borrow::Cow;
+
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use serde_json::Value as Json;
 use zograph_graph::{ColumnType, ScalarType, Value as Stored};
@@ -7,6 +9,18 @@ use zograph_graph::{ColumnType, ScalarType, Value as Stored};
 use super::duration::MICROSECOND;
 use super::{Domain, Value};
 use crate::error::{Reason, Result};
+
+/// The field of a returned node or relationship that has the name of its table.
+pub(crate) const LABEL_FIELD: &str = "_label";
+
+/// Returns the field that holds `column` in a returned node or relationship. A name of the form of
+/// [`LABEL_FIELD`] gets one more underscore, so that no two fields have one name.
+pub(crate) fn escape_field_name(column: &str) -> Cow<'_, str> {
+    match column.strip_suffix(LABEL_FIELD) {
+        Some(prefix) if prefix.bytes().all(|byte| byte == b'_') => format!("_{column}").into(),
+        _ => column.into(),
+    }
+}
 
 impl Value {
     pub(crate) fn from_stored(stored: Stored) -> Result<Self> {
@@ -144,10 +158,8 @@ impl Value {
         match self {
             Self::Map(map) => map.iter().for_each(|(key, value)| visit(key, value)),
             Self::Node(entity) | Self::Relationship(entity) => {
-                if entity.list_columns().all(|(name, _)| name != "_label") {
-                    visit("_label", &entity.get_label().map_or(Self::Null, Self::from));
-                }
-                entity.list_columns().for_each(|(name, value)| visit(name, value));
+                visit(LABEL_FIELD, &entity.get_label().map_or(Self::Null, Self::from));
+                entity.list_columns().for_each(|(name, it)| visit(&escape_field_name(name), it));
             }
             Self::Path(path) => {
                 for (name, values) in

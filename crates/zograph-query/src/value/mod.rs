@@ -19,6 +19,7 @@ pub use annotation::{annotate_list, normalize_typed_json};
 pub(crate) use coercion::{Coercion, Domain};
 pub use compare::hash_value;
 pub(crate) use compare::{GroupKey, order_values};
+pub(crate) use convert::{LABEL_FIELD, escape_field_name};
 pub use datetime::DateTime;
 pub(crate) use datetime::{Zone, create_range_error, parse_instant};
 pub use duration::Duration;

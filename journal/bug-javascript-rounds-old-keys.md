@@ -1,23 +1,28 @@
 # JavaScript rounds the keys that 0.2.0 generated
 
-**Found by** a model tester of known issues. **Still open.**
+**Found by** a model tester of known issues.
 
 **How it showed.** A client read an `_id` with `JSON.parse`, sent it back with `JSON.stringify`, and updated another row.
 
 **Cause.** 0.2.0 generated consecutive keys near 2^62, where floats are 512 or 1,024 apart. The upgrade keeps stored keys.
 
-**Why the server cannot fix it.** Take two rows with the keys 4611686018427388905 (A) and 4611686018427389000 (B). A rounding client that has read A
-sends 4611686018427389000, and so does an exact client that has read B. Their earlier reads are equal requests too, and no state links a read to a
-write. So every change of a response or a refusal affects both clients.
+**Fix.** The server refuses a request if its `User-Agent` names a JavaScript runtime or library, it has an integer above 2^53 in the form that
+JavaScript writes, and another generated key of the branch rounds to that integer. A number in any other form shows an exact writer, and exempts the
+request. Other clients, and integers that are near no key, are unaffected.
+
+**What remains.** A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys
+4611686018427388905 (A) and 4611686018427389000 (B). Such a client that has read A sends the same bytes as an exact client that has read B, so every
+rule affects both.
 
 | Option, compared by reasoning | Why it fails |
 |---|---|
-| Refuse a key that is the shortest decimal of a float | An exact client could no longer name row B |
+| Refuse such a key from every client | No exact client could name row B |
 | Return such keys as strings | Every exact client gets another type for an `int64` column |
-| Decide by `User-Agent` | It names the HTTP library and not the JSON parser. Exact JavaScript clients break, and other rounding clients are missed |
 | Give the rows new keys in the upgrade | Keys that clients and earlier versions have stored would name no row |
-| Give only rows such as B new keys | The same for B, and the rounded update then matches nothing, with no error |
 
-**Workaround.** Return `toString(n._id)` and match with `toInteger($id)`, or create the rows again. New keys are below 2^53.
+**Cost.** Such a request reads up to 2,048 rows of each node table with generated keys. If it names `_id`, it also scans each edge table whose first
+1,024 rows have a key above 2^53. A JavaScript client that parses exactly must send its own `User-Agent` to name the one key in several hundred that
+has the rounded form.
 
-**Test.** `key_of_release_2_survives_a_json_parser_that_uses_floats` is expected to fail.
+**Test.** `javascript_client_cannot_name_another_row_with_a_rounded_key`. `key_of_release_2_survives_a_json_parser_that_uses_floats` is expected to
+fail.

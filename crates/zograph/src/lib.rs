@@ -43,6 +43,7 @@ mod read;
 mod rebase;
 mod response_memory;
 mod roles;
+mod rounded_keys;
 mod row_rights;
 pub mod stream;
 mod tables;
@@ -56,6 +57,7 @@ pub use members::{MemberInfo, MembersResponse};
 pub use payload::PayloadEvaluator;
 pub use response_memory::{RequestMemory, ReserveBytes, encode_response, run_with_memory_budget};
 pub use roles::{FollowerRole, RolesResponse};
+pub use rounded_keys::RoundedIntegers;
 pub use row_rights::RowRights;
 pub use zograph_commit::{
     DatabaseId, Error, ErrorCode, NodeOptions, Result, UpgradeReport, generate_write_id,

@@ -19,6 +19,7 @@ use zograph_store::{Phase, wait_in_phase};
 use super::admission::{Direction, MAX_SMALL_REQUEST_BYTES, build_eviction_error};
 use super::caller::Caller;
 use super::error::ApiError;
+use super::javascript::{check_rounded_keys, is_javascript_client};
 
 /// Larger bodies are parsed on a blocking thread, since 1 MiB takes several milliseconds.
 const MAX_INLINE_PARSE_BYTES: usize = 128 << 10;
@@ -187,7 +188,11 @@ impl<S: Sync> FromRequest<S> for JsonBody {
             let message = "this endpoint takes its parameters in the body, not in the query string";
             return Err(build_invalid_request(message).into());
         }
+        let is_javascript = is_javascript_client(request.headers());
         let bytes = read_body(&caller, request.into_body()).await?;
+        if is_javascript {
+            Box::pin(check_rounded_keys(&caller, &bytes)).await?;
+        }
         Ok(Self { caller, bytes })
     }
 }

@@ -8,6 +8,7 @@ pub(crate) mod connection;
 pub(crate) mod error;
 pub(crate) mod extract;
 mod host;
+mod javascript;
 mod lingering;
 pub(crate) mod openapi;
 pub(crate) mod pipeline;

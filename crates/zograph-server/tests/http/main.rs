@@ -18,6 +18,7 @@ mod operations;
 mod outage;
 mod outage_deadlines;
 mod revocation;
+mod rounded_keys;
 mod row_rights;
 mod start_up;
 mod stream_errors;

@@ -1,0 +1,55 @@
+//! Generated keys above 2^53, as 0.2.0 stored them, in the requests of JavaScript clients.
+
+use serde_json::{Value, json};
+
+use crate::support::{TestServer, send_request};
+
+const NODE_KEY: i64 = (1 << 62) + 1_001;
+const EDGE_KEY: i64 = (1 << 61) + 1_001;
+
+/// Like `JSON.stringify`, this writes the shortest digits that identify the float.
+fn round_key(key: i64) -> i64 {
+    (key as f64).to_string().parse().unwrap()
+}
+
+#[tokio::test]
+async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
+    let server = TestServer::start().await;
+    for query in [
+        "CREATE NODE TABLE Note(_id INT64 PRIMARY KEY, line INT64)",
+        "CREATE REL TABLE Link(FROM Note TO Note, _id INT64 PRIMARY KEY)",
+        "UNWIND range(1, 2000) AS i CREATE (n:Note {_id: 4611686018427387904 + i, line: i}) \
+         CREATE (n)-[:Link {_id: 2305843009213693952 + i}]->(n)",
+    ] {
+        assert_eq!(server.post_json("/v1/query", json!({"query": query})).await.status, 200);
+    }
+    let send_body = async |agent: &str, path: &str, body: &Value| {
+        send_request(server.build_post(path, body).header("user-agent", agent)).await
+    };
+    let (key, edge_key) = (round_key(NODE_KEY), round_key(EDGE_KEY));
+    let create_query = |pattern: &str, id: Value| json!({"query": format!("MATCH {pattern} RETURN n.line"), "parameters": {"id": id}});
+    let update = json!({"op": "update", "table": "Note", "key": {"_id": key}, "set": {"line": 0}});
+    for (path, body) in [
+        ("/v1/query", create_query("(n:Note {_id: $id})", key.into())),
+        ("/v1/query", create_query(&format!("(n:Note {{_id: {key}}})"), Value::Null)),
+        ("/v1/query", create_query("(n)-[:Link {_id: $id}]->()", edge_key.into())),
+        ("/v1/commit", json!({"mutations": [update]})),
+    ] {
+        for agent in ["node", "axios/1.7.2"] {
+            let reply = send_body(agent, path, &body).await;
+            assert_eq!(reply.status, 400, "{body}");
+            assert!(reply.body["error"]["message"].as_str().unwrap().contains("toString"));
+        }
+        assert_eq!(send_body("python-requests/2.32", path, &body).await.status, 200);
+    }
+    for (pattern, id) in [
+        ("(n:Note {_id: $id})", json!(NODE_KEY)),
+        ("(n:Note {_id: toInteger($id)})", json!(key.to_string())),
+        ("(n:Note {_id: $id[0]})", json!([key, NODE_KEY])),
+        // A time in nanoseconds, which is near no key.
+        ("(n:Note {line: 1}) WHERE n._id > $id", json!(1_800_000_000_000_000_000_i64)),
+    ] {
+        let reply = send_body("node", "/v1/query", &create_query(pattern, id)).await;
+        assert_eq!(reply.body["rows"].as_array().map(Vec::len), Some(1), "{reply:?}");
+    }
+}

@@ -23,6 +23,10 @@ use crate::output::{Output, escape_controls, print_line};
 const HISTORY_LENGTH: usize = 1_000;
 /// Stands for a typed C1 control character, whose code point the editor does not report.
 const SUBSTITUTE: char = '\u{2426}';
+/// A terminal in canonical mode drops the bytes of a line beyond this length.
+const MAX_CANONICAL_LINE_BYTES: usize = 4_095;
+/// The values of `TERM` for which the editor leaves the terminal in canonical mode.
+const CANONICAL_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 const HELP: &str =
     "End a statement with `;`, and a command with its line. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
   :branch NAME          use this branch
@@ -100,6 +104,17 @@ fn split_steps(input: &str) -> Option<Vec<Step<'_>>> {
     remainder.is_empty().then_some(steps)
 }
 
+/// Returns whether the terminal may have dropped the end of `line`.
+fn is_truncated(line: &str) -> bool {
+    let is_canonical = |name: String| CANONICAL_TERMINALS.contains(&&*name.to_lowercase());
+    line.len() >= MAX_CANONICAL_LINE_BYTES && std::env::var("TERM").is_ok_and(is_canonical)
+}
+
+fn starts_with_keyword(statement: &str, keywords: &[&str]) -> bool {
+    let word = statement.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
+    keywords.iter().any(|keyword| keyword.eq_ignore_ascii_case(word))
+}
+
 /// Returns the command that decides the outcome of `write_id`, quoted for a POSIX shell.
 fn format_status_command(write_id: &str, branch: &str) -> String {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"/._-".contains(&byte);
@@ -117,6 +132,8 @@ struct Shell<'a> {
     /// One listener for all statements, so that it also receives Ctrl-C while a result is printed.
     interrupts: Signal,
     is_interrupted: bool,
+    /// Whether the input is between a `BEGIN` and its end. Each of those statements would be a commit.
+    is_in_transaction_block: bool,
 }
 
 #[boxed_future]
@@ -132,8 +149,10 @@ pub(super) async fn run_shell(
     let _ = history_path.as_ref().map(|path| editor.load_history(path));
     print_line("zograph shell. End a statement with `;`. Type :help for commands.")?;
     let interrupts = signal(SignalKind::interrupt())?;
-    let mut shell = Shell { template, client, output, interrupts, is_interrupted: false };
-    let mut input = String::new();
+    let (is_interrupted, is_in_transaction_block) = (false, false);
+    let mut shell =
+        Shell { template, client, output, interrupts, is_interrupted, is_in_transaction_block };
+    let (mut input, mut is_skipping_lines) = (String::new(), false);
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
         // An embedded committer keeps running while the terminal is read.
@@ -143,9 +162,23 @@ pub(super) async fn run_shell(
             (editor, line)
         })
         .await?;
+        // In canonical mode, Ctrl-C is a signal, and the read continues.
+        let has_signal = shell.interrupts.recv().now_or_never().is_some();
+        if has_signal || matches!(line, Err(ReadlineError::Interrupted)) {
+            (input, is_skipping_lines, shell.is_in_transaction_block) = Default::default();
+        }
         match line {
+            Ok(line) if is_truncated(&line) => {
+                eprintln!(
+                    "error: this terminal truncates a line at {MAX_CANONICAL_LINE_BYTES} bytes, so the \
+                     input is discarded through the next line that ends with `;`; split the line, \
+                     or use --file"
+                );
+                (input, is_skipping_lines) = (String::new(), true);
+            }
+            Ok(line) if is_skipping_lines => is_skipping_lines = !line.trim_end().ends_with(';'),
             Ok(line) => input += &(line + "\n"),
-            Err(ReadlineError::Interrupted) => input.clear(),
+            Err(ReadlineError::Interrupted) => {}
             Err(ReadlineError::Eof) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
@@ -156,6 +189,7 @@ pub(super) async fn run_shell(
         for step in steps {
             let result = match step {
                 Step::Command(":quit" | ":exit") => return Ok(()),
+                Step::Statement(statement) if shell.skip_transaction_block(statement) => Ok(()),
                 Step::Command(text) | Step::Statement(text) if text.contains(SUBSTITUTE) => {
                     Err(anyhow!(
                         "{SUBSTITUTE} marks a control character that the shell cannot read; \
@@ -199,6 +233,24 @@ impl Shell<'_> {
             self.template.branch,
             position.map(|position| format!("@{position}")).unwrap_or_default()
         ))
+    }
+
+    /// Returns whether `statement` belongs to a block from `BEGIN` to `COMMIT`, and reports it if so.
+    fn skip_transaction_block(&mut self, statement: &str) -> bool {
+        if starts_with_keyword(statement, &["BEGIN", "START"]) {
+            self.is_in_transaction_block = true;
+            eprintln!(
+                "error: the shell has no transactions, and runs no statement until COMMIT, ROLLBACK \
+                 or Ctrl-C; use `zograph query --transaction`"
+            );
+        } else if self.is_in_transaction_block {
+            self.is_in_transaction_block =
+                !starts_with_keyword(statement, &["COMMIT", "ROLLBACK", "END"]);
+            eprintln!("error: the statement follows BEGIN, and was not run");
+        } else {
+            return false;
+        }
+        true
     }
 
     async fn run_statement(&mut self, statement: &str) -> Result<()> {

@@ -23,10 +23,14 @@ struct Terminal {
 
 impl Terminal {
     async fn start_shell(url: &str, branch: &str) -> Self {
+        Self::start_shell_in("xterm", url, branch).await
+    }
+
+    async fn start_shell_in(terminal_type: &str, url: &str, branch: &str) -> Self {
         let terminal = nix::pty::openpty(None, None).unwrap();
         let clone_slave = || terminal.slave.try_clone().unwrap();
         let mut command = create_command(&["query", "--server", url, "--branch", branch]);
-        command.env("TERM", "xterm").env("ZOGRAPH_HISTORY", "");
+        command.env("TERM", terminal_type).env("ZOGRAPH_HISTORY", "");
         command.stdin(clone_slave()).stdout(clone_slave()).stderr(clone_slave());
         let clone_master = || File::from(terminal.master.try_clone().unwrap()).into();
         let (shell, keyboard, screen) = (command.spawn().unwrap(), clone_master(), clone_master());
@@ -138,4 +142,31 @@ async fn a_statement_with_a_typed_control_character_is_refused() {
     terminal.send_keys("CREATE (:File {path: 'a\\u0085b'});\r").await;
     terminal.read_until(" ms").await;
     assert_eq!(list_paths(&cluster).await, json!([["a\u{85}b"]]));
+}
+
+#[tokio::test]
+async fn no_statement_between_begin_and_commit_is_run() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    terminal
+        .send_keys("begin;\rCREATE (:File {path: 'a'});\rCOMMIT;\rCREATE (:File {path: 'b'});\r")
+        .await;
+    terminal.read_until(" ms").await;
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([["b"]]));
+}
+
+#[tokio::test]
+async fn a_statement_with_a_line_that_the_terminal_truncates_is_not_run() {
+    let (cluster, _) = start_shell_with_table().await;
+    let mut terminal = Terminal::start_shell_in("dumb", &cluster.get_url(), "main").await;
+    let padding = " ".repeat(4_200);
+    terminal
+        .send_keys(&format!(
+            "UNWIND ['a', 'b'] AS path WITH path{padding}WHERE path = 'a'\r\
+             CREATE (:File {{path: path}});\rCREATE (:File {{path: 'c'}});\r"
+        ))
+        .await;
+    terminal.read_until(" ms").await;
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([["c"]]));
 }

@@ -1,0 +1,15 @@
+# The shell committed the statements after a refused `BEGIN`
+
+**Found by** a model tester of the clients.
+
+**How it showed.** In a terminal without bracketed paste, each line of a pasted `BEGIN; ...; COMMIT;` after the first was a commit.
+
+**Cause.** An error ended only the input of its own line.
+
+**Fix.** After `BEGIN` the shell runs no statement until `COMMIT`, `ROLLBACK` or Ctrl-C.
+
+**Alternative.** Discarding the unread input would miss the part of a long paste that has not arrived.
+
+**Cost.** None.
+
+**Test.** `no_statement_between_begin_and_commit_is_run`.

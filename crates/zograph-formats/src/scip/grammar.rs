@@ -34,6 +34,11 @@ pub(super) fn parse_descriptors(text: &str) -> Option<Vec<Descriptor>> {
     Some(descriptors)
 }
 
+/// Returns whether an identifier without backticks may have `character`.
+pub(super) fn is_identifier_character(character: char) -> bool {
+    character.is_alphabetic() || character.is_ascii_digit() || "-+$_".contains(character)
+}
+
 impl Parser<'_> {
     fn accept_character(&mut self, character: char) -> Option<()> {
         self.0 = self.0.strip_prefix(character)?;
@@ -58,9 +63,7 @@ impl Parser<'_> {
         if self.accept_character('`').is_some() {
             return self.parse_escaped_text('`');
         }
-        let is_allowed =
-            |it: char| it.is_alphabetic() || it.is_ascii_digit() || "-+$_".contains(it);
-        let length = self.0.find(|it| !is_allowed(it)).unwrap_or(self.0.len());
+        let length = self.0.find(|it| !is_identifier_character(it)).unwrap_or(self.0.len());
         let (identifier, remainder) = self.0.split_at(length);
         self.0 = remainder;
         (length > 0).then(|| identifier.to_owned())

@@ -116,9 +116,16 @@ impl ScipIndex {
                     quote_excerpt(&path)
                 ))
             })?;
-            let path = format!("{repository}/{relative_path}");
+            let is_lossy = relative_path.contains(char::REPLACEMENT_CHARACTER);
+            let file_path = format!("{repository}/{relative_path}");
             let document = normalized_documents.entry(relative_path).or_default();
-            document.path = path;
+            if is_lossy && !document.ranges.is_empty() {
+                return Err(locator.reject_input(format!(
+                    "the relative_path {} differs from another only in bytes that are not UTF-8",
+                    quote_excerpt(&path)
+                )));
+            }
+            document.path = file_path;
             document.ranges.extend(location.ranges);
             document.own_bytes += location.own_bytes;
             document.path_copy_count += location.path_copy_count;

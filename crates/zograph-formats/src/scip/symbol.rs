@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
 use zograph_graph::{Record, Value};
 
-use super::grammar::{parse_descriptors, parse_package};
+use super::grammar::{is_identifier_character, parse_descriptors, parse_package};
 use super::schema::ScipTable;
 
 /// A global symbol.
@@ -58,7 +58,7 @@ impl SymbolNode {
             include_descriptor: true,
         };
         Self {
-            id: shorten_id(format_symbol_with(symbol.clone(), options)).into(),
+            id: shorten_id(format_symbol_with(escape_fields(symbol.clone()), options)).into(),
             parsed: Some(symbol),
         }
     }
@@ -110,6 +110,23 @@ impl SymbolNode {
             ("package", convert_optional_text(package)),
         ])
     }
+}
+
+/// Escapes what `format_symbol_with` would write unchanged, and could then be another symbol's text.
+/// The package name keeps its spaces, since no valid descriptors start after a space within others.
+fn escape_fields(mut symbol: Symbol) -> Symbol {
+    let manager = symbol.package.as_mut().map(|package| &mut package.manager);
+    for field in manager.into_iter().chain([&mut symbol.scheme]).filter(|it| it.contains(' ')) {
+        *field = field.replace(' ', "  ");
+    }
+    for descriptor in &mut symbol.descriptors {
+        // Without backticks, a method without a name would read as a parameter.
+        let is_unnamed = descriptor.name.is_empty() && descriptor.suffix == Suffix::Method.into();
+        if is_unnamed || !descriptor.disambiguator.chars().all(is_identifier_character) {
+            descriptor.disambiguator = format!("`{}`", descriptor.disambiguator.replace('`', "``"));
+        }
+    }
+    symbol
 }
 
 pub(super) fn is_global_symbol(text: &str) -> bool {

@@ -318,3 +318,27 @@ async fn another_project_root_is_refused_for_files_without_a_recorded_root() {
         import_with_prune(&database, encode_empty_file("file:///bank/server", "a.py")).await;
     assert!(result.is_err(), "the other project pruned the files");
 }
+
+#[tokio::test(start_paused = true)]
+async fn distinct_symbols_and_files_have_distinct_keys() {
+    let database = Cluster::new(1).open_database().await;
+    let symbols = [
+        ["s a  b c 1 f.", "s a b  c 1 f."],
+        ["s  t a b 1 f.", "s t a  b 1 f."],
+        ["s a b 1 f(`x).g(y`).", "s a b 1 f(x).g(y)."],
+        ["s a b 1 ``(x).", "s a b 1 (x)``."],
+    ];
+    let create_occurrence = |symbol: &&str| Occurrence {
+        symbol: symbol.to_string(),
+        range: vec![1, 0, 1],
+        ..Default::default()
+    };
+    let occurrences = symbols.iter().flatten().map(create_occurrence).collect();
+    import_documents(&database, vec![create_document("a.py", occurrences)], false).await.unwrap();
+    let query = "MATCH ()-[:References]->(s) RETURN count(DISTINCT s.id)";
+    assert_eq!(query_rows(&database, query).await, json!([[8]]));
+
+    let documents = ["file:///shop/%FE", "file:///shop/%FF"].map(|it| create_document(it, vec![]));
+    let result = import_with_prune(&database, encode_project("file:///shop", documents.into()));
+    assert_error(&result.await.unwrap_err(), ErrorCode::InvalidRequest, &["not UTF-8"]);
+}

@@ -26,6 +26,8 @@ struct Layout {
     header: Option<String>,
     /// Whether the options or a quoted column name tell what `"` means.
     is_quoting_known: bool,
+    /// Whether the header ends with a carriage return and a line feed.
+    has_crlf_header: bool,
     evidence: QuotingEvidence,
 }
 
@@ -61,6 +63,7 @@ impl CsvReader {
             omitted_positions: Vec::new(),
             header: None,
             is_quoting_known,
+            has_crlf_header: false,
             evidence: QuotingEvidence::default(),
         };
         if !layout.target.options.no_header {
@@ -142,6 +145,7 @@ impl Layout {
         self.positions = self.target.match_fields(names)?;
         self.omitted_positions = self.target.list_omitted_positions(&self.positions);
         self.is_quoting_known |= fields.iter().any(|field| field.is_quoted);
+        self.has_crlf_header = line.ends_with("\r\n");
         let is_ambiguous = fields.iter().all(|field| field.is_quoted && needs_quotes(&field.text));
         self.header = (!is_ambiguous).then(|| line.trim_end_matches(['\r', '\n']).to_owned());
         Ok(())
@@ -250,12 +254,32 @@ impl Layout {
         let is_fully_quoted = fields.len() > 1
             && fields[0].is_quoted
             && fields.iter().all(|field| field.is_quoted || field.text.is_empty());
-        if record.split(terminator).any(|line| self.parse_without_quoting(line).is_err()) {
+        // A writer that does not quote ends every line as it ends the header.
+        let has_other_line_end = self.has_crlf_header
+            && record.match_indices('\n').any(|(offset, _)| !record[..offset].ends_with('\r'));
+        if has_other_line_end
+            || record.split(terminator).any(|line| self.parse_without_quoting(line).is_err())
+        {
             self.evidence.record_required_quoting();
-        } else if record.contains(terminator) && !is_fully_quoted {
+        } else if record.contains(terminator) && !is_fully_quoted && !self.is_prose(fields) {
             self.evidence.record_ambiguity(line_number, create_error);
         }
         Ok(())
+    }
+
+    /// Returns whether the lines of a record with several only resemble rows because of punctuation:
+    /// a space follows each delimiter in its quotes, unlike the one before the opening quote, and no
+    /// column has a type that could reject a line.
+    fn is_prose(&self, fields: &[Field<'_>]) -> bool {
+        let is_text = |&position: &usize| {
+            self.target.table.columns[position].column_type == ScalarType::String.into()
+        };
+        let delimiter = char::from(self.dialect.delimiter);
+        let mut parts = fields.iter().flat_map(|field| field.text.split(delimiter).skip(1));
+        fields.len() > 1
+            && !self.dialect.trim
+            && self.positions.iter().flatten().all(is_text)
+            && parts.all(|part| part.starts_with(' '))
     }
 
     /// Returns whether the first and last lines of `record` are valid rows if its quotes are text.

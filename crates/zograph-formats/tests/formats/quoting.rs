@@ -121,3 +121,26 @@ fn an_export_whose_text_resembles_rows_needs_no_option() {
         assert_eq!(read_rows(&table, Input::from_path(file.path())).unwrap(), rows);
     }
 }
+
+#[test]
+fn prose_of_several_lines_needs_no_option() {
+    let read_last_value = |columns: &[(&str, &str)], content: &str| {
+        let input = create_input(content.as_bytes(), ReadOptions::default());
+        read_rows(&define_table(columns), input).map(|rows| rows[0].last().unwrap().to_string())
+    };
+    let columns = [("name", "string"), ("address", "string")];
+    for (line_end, address) in [
+        ("\n", "1 Main St\nSpringfield, IL"),
+        ("\r\n", "1 Main St\r\nFloor 2, Suite 3\r\nSpringfield, IL"),
+        ("\r\n", "1 Main St\nSpringfield,IL"),
+    ] {
+        let content = format!("name,address{line_end}Bob,\"{address}\"{line_end}");
+        assert_eq!(read_last_value(&columns, &content).unwrap(), address);
+    }
+    assert_eq!(read_last_value(&columns[..1], "name\r\n\"a\nb\"\r\n").unwrap(), "a\nb");
+    for content in ["name,address\na,\"\nb, x\nc,\"\n", "name,address\r\na,\"x\r\nb,y\"\r\n"] {
+        let error = read_last_value(&columns, content).unwrap_err();
+        assert!(error.message.contains("--quoting none"), "{error}");
+    }
+    assert!(read_texts("id,text\n1,\"a\n2, b\"\n", json!({})).is_err());
+}

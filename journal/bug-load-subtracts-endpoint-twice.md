@@ -5,6 +5,6 @@
 - **Cause:** After another load, the committer cannot read the version that the plan was checked against, and took a node with its initial
   value for a missing one. If an earlier check had already found it, it was subtracted again.
 - **Fix:** In that case the loading process, which has that version, catches up again.
-- **Cost:** One more attempt to publish. The last attempt still assumes that the node was missing, because a count should not fail a
-  load. The plan has one more field.
+- **Cost:** One more attempt to publish. No attempt guesses: since loads land through the rebase loop, a committer without that version
+  always asks for a catch-up.
 - **Test:** `a_load_does_not_subtract_an_endpoint_twice_if_another_load_writes_it_again`.

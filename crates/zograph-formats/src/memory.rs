@@ -44,7 +44,8 @@ pub(crate) fn compute_max_text_bytes(table: &TableSchema) -> usize {
 /// cannot deadlock.
 ///
 /// One open input at a time may also hold a large footer or window. The threads must progress for it
-/// to end, so it never makes a thread that is alone wait here.
+/// to end, so it never makes a thread that is alone wait here. Instead it is never open beside a
+/// [`ChunkPermit`], so a row group has either all bytes, or all but those of its own footer.
 pub struct DecodeMemory {
     pub(crate) limit_bytes: usize,
     budget: MemoryBudget,
@@ -57,6 +58,8 @@ struct Usage {
     reserved_bytes: usize,
     /// The bytes of the large input, if one is open.
     input_bytes: Option<usize>,
+    /// The number of [`ChunkPermit`]s.
+    permit_count: usize,
     /// Those bytes in the budget of the process. See [`Self::compute_charged_bytes`].
     charge: zograph_table::Reservation,
     max_charged_bytes: usize,
@@ -103,6 +106,7 @@ impl DecodeMemory {
         let usage = Mutex::new(Usage {
             reserved_bytes: 0,
             input_bytes: None,
+            permit_count: 0,
             charge,
             max_charged_bytes,
             half_class_bytes,
@@ -112,13 +116,26 @@ impl DecodeMemory {
 
     /// Returns whether a thread may hold `byte_count` bytes while the others hold `other_bytes`.
     fn has_room(&self, usage: &Usage, byte_count: usize, other_bytes: usize) -> bool {
-        let free_bytes = self.limit_bytes - usage.input_bytes.unwrap_or(0);
-        let limit_bytes = if other_bytes == 0 { self.limit_bytes } else { free_bytes / 3 * 2 };
+        let free_bytes = self.compute_thread_limit(usage);
+        let limit_bytes = if other_bytes == 0 { free_bytes } else { free_bytes / 3 * 2 };
         byte_count.saturating_add(other_bytes) <= limit_bytes
     }
 
+    /// Returns the bytes that the large input leaves to the threads.
+    fn compute_thread_limit(&self, usage: &Usage) -> usize {
+        self.limit_bytes - usage.input_bytes.unwrap_or(0)
+    }
+
+    /// Blocks while a large input is open, and keeps any from opening until the result is dropped.
+    pub(crate) fn acquire_chunk_permit(self: &Arc<Self>) -> ChunkPermit {
+        let mut usage = self.usage.lock();
+        self.released.wait_while(&mut usage, |usage| usage.input_bytes.is_some());
+        usage.permit_count += 1;
+        ChunkPermit(self.clone())
+    }
+
     /// Reserves `byte_count` bytes for as long as an input is open, unless they are few. Blocks until
-    /// they are free and no other large input is open.
+    /// they are free, no other large input is open, and no [`ChunkPermit`] exists.
     pub(crate) fn reserve_input(self: &Arc<Self>, byte_count: usize) -> Option<InputReservation> {
         if byte_count <= MAX_SMALL_INPUT_BYTES {
             return None;
@@ -137,6 +154,7 @@ impl DecodeMemory {
         let other_job_bytes =
             self.budget.get_used_bytes(MemoryClass::Job) - usage.charge.get_byte_count();
         if usage.input_bytes.is_some()
+            || usage.permit_count > 0
             || other_job_bytes > usage.half_class_bytes
             || !self.has_room(usage, byte_count, thread_bytes)
         {
@@ -173,20 +191,19 @@ impl DecodeMemory {
         Err(Error::new(ErrorCode::Throttled, message))
     }
 
-    /// Blocks until `byte_count` bytes are free, or the whole pool if it is smaller.
+    /// Blocks until `byte_count` bytes are free, or all that the threads can have if those are fewer.
     pub(crate) fn reserve(self: &Arc<Self>, byte_count: usize) -> Reservation {
-        let byte_count = byte_count.min(self.limit_bytes);
         let mut usage = self.usage.lock();
         loop {
+            let byte_count = byte_count.min(self.compute_thread_limit(&usage));
             let other_bytes = usage.reserved_bytes;
             if self.has_room(&usage, byte_count, other_bytes)
                 && usage.try_resize(other_bytes + byte_count)
             {
-                break;
+                return Reservation { memory: self.clone(), byte_count };
             }
             self.released.wait_for(&mut usage, BUDGET_POLL_INTERVAL);
         }
-        Reservation { memory: self.clone(), byte_count }
     }
 
     /// Reserves the memory of the values in a long text `record`: a list element takes two bytes
@@ -214,6 +231,16 @@ impl Drop for InputReservation {
         let mut usage = self.0.usage.lock();
         usage.input_bytes = None;
         usage.release_excess_charge();
+        self.0.released.notify_all();
+    }
+}
+
+/// Stands for row groups of a file with a small footer, from their reading until they are decoded.
+pub(crate) struct ChunkPermit(Arc<DecodeMemory>);
+
+impl Drop for ChunkPermit {
+    fn drop(&mut self) {
+        self.0.usage.lock().permit_count -= 1;
         self.0.released.notify_all();
     }
 }
@@ -263,12 +290,19 @@ mod tests {
             budget.force_reserve(MemoryClass::Job, budget.get_max_bytes(MemoryClass::Job) / 3);
         let loads = [(); 2].map(|()| DecodeMemory::new(768 * MIB, &budget));
         let _windows = loads.each_ref().map(|memory| memory.reserve_input(128 * MIB));
-        assert!(loads.iter().all(|memory| memory.reserve(MIB).try_grow(768 * MIB)));
+        assert!(loads.iter().all(|memory| memory.reserve(MIB).try_grow(640 * MIB)));
     }
 
-    /// A known issue: see `journal/bug-row-group-beside-large-footer.md`.
     #[test]
-    #[should_panic(expected = "exceed the memory for decoding")]
+    fn large_input_opens_only_after_the_row_groups_of_others_are_decoded() {
+        let memory = DecodeMemory::new(64 * MIB, &MemoryBudget::new(1 << 30));
+        let permit = memory.acquire_chunk_permit();
+        assert!(!memory.try_open_input(&mut memory.usage.lock(), 32 * MIB));
+        drop(permit);
+        assert!(memory.try_open_input(&mut memory.usage.lock(), 32 * MIB));
+    }
+
+    #[test]
     fn row_group_and_footer_of_another_input_stay_within_limit() {
         let memory = DecodeMemory::new(64 * MIB, &MemoryBudget::new(1 << 30));
         let _footer = memory.reserve_input(32 * MIB);

@@ -23,7 +23,7 @@ use super::pages::{Account, Interruption, RowGroupPages};
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::Locator;
-use crate::memory::InputReservation;
+use crate::memory::{ChunkPermit, InputReservation};
 
 /// A power of two, like every smaller number of rows that a batch may have.
 const MAX_BATCH_ROW_COUNT: usize = 1_024;
@@ -93,7 +93,7 @@ struct OpenFile {
     target: Target,
     /// The memory for decoding that the footer leaves to a row group.
     limit_bytes: usize,
-    _reservation: Option<InputReservation>,
+    reservation: Option<InputReservation>,
 }
 
 impl OpenFile {
@@ -199,7 +199,7 @@ impl ParquetReader {
             levels,
             limit_bytes: target.memory.limit_bytes - footer_bytes,
             target,
-            _reservation: reservation,
+            reservation,
         });
         Ok(Self { file, next_row_group: 0, row_count: 0 })
     }
@@ -222,9 +222,12 @@ impl ChunkReader for ParquetReader {
         }
         let row_groups = start..self.next_row_group;
         let row_count = self.row_count - (first_row_number - 1);
-        let chunk =
-            ParquetChunk { file: self.file.clone(), row_groups, first_row_number, row_count };
-        Ok((!chunk.row_groups.is_empty()).then(|| Box::new(chunk) as _))
+        if row_groups.is_empty() {
+            return Ok(None);
+        }
+        let file = self.file.clone();
+        let _permit = file.reservation.is_none().then(|| file.target.memory.acquire_chunk_permit());
+        Ok(Some(Box::new(ParquetChunk { file, row_groups, first_row_number, row_count, _permit })))
     }
 }
 
@@ -233,6 +236,7 @@ struct ParquetChunk {
     row_groups: Range<usize>,
     first_row_number: u64,
     row_count: u64,
+    _permit: Option<ChunkPermit>,
 }
 
 impl Chunk for ParquetChunk {

@@ -443,7 +443,7 @@ fn scip_index_is_charged_only_its_window() {
 
 #[test]
 fn scip_index_is_throttled_if_its_window_does_not_fit() {
-    let result = open_large_window_index(40 * MIB, Duration::from_secs(60));
+    let result = open_large_window_index(40 * MIB, Duration::from_secs(2));
     let error = result.expect("the index waited for the memory of other requests").unwrap_err();
     assert_eq!(error.code, ErrorCode::Throttled);
 }

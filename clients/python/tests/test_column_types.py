@@ -1,5 +1,7 @@
-"""Bytes and non-finite floats, whose JSON form is a string, in columns of other types."""
+"""Bytes, times and non-finite floats, whose JSON form is a string, in columns of other types."""
 
+import datetime
+import decimal
 import math
 import re
 
@@ -31,6 +33,9 @@ def assert_refused(client, write, table, column, value_text):
         (bytearray(b"hi"), 'bytes "aGk="'),
         (memoryview(b"hi"), 'bytes "aGk="'),
         (np.bytes_(b"hi"), 'bytes "aGk="'),
+        (datetime.date(2026, 3, 1), 'date "2026-03-01"'),
+        (datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC), 'timestamp "2026-03-01T00:00:00Z"'),
+        (pd.Timestamp("2026-03-01T01:00+01:00"), 'timestamp "2026-03-01T00:00:00Z"'),
     ],
 )
 def test_string_column_refuses_value(client, value, value_text):
@@ -39,6 +44,8 @@ def test_string_column_refuses_value(client, value, value_text):
         lambda: client.commit([upsert_file("a"), upsert_file(value)]),
         lambda: client.load({"File": iter(rows)}),
         lambda: client.load({"File": [{"PATH": value}]}),
+        lambda: client.get_row("File", {"path": value}),
+        lambda: client.get_row_history("File", {"path": value}),
     ]:
         assert_refused(client, write, "File", "path", value_text)
 
@@ -187,3 +194,50 @@ def test_commit_of_other_values_is_one_request(create_client):
     with ScriptedServer((200, {"version": 1, "write_id": "w", "replayed": False})) as server:
         create_client(server.url).commit(batch)
     assert [path for path, _ in server.requests] == ["/v1/commit"]
+
+
+@pytest.mark.parametrize(
+    "value", [decimal.Decimal("1.50"), datetime.timedelta(hours=1), datetime.time(1)], ids=repr
+)
+@pytest.mark.parametrize("method", ["commit", "load"])
+def test_value_without_a_column_type_is_not_stored_as_text(client, method, value):
+    with pytest.raises(zograph.InvalidRequestError, match="no column type holds"):
+        build_write(client, method, {"path": value})()
+    rows = [{"path": "a", "other": value}]
+    client.load({"File": rows}, file_options={"ignore_unknown_columns": True})
+    assert [row["path"] for row in client.iterate_rows("File")] == ["a"]
+
+
+@pytest.mark.parametrize("method", ["commit", "load"])
+@pytest.mark.parametrize(
+    ("text", "value"), [("eA==", b"x"), ("2026-03-01", datetime.date(2026, 3, 1))]
+)
+def test_write_of_a_string_is_not_replayed_for_another_type(client, method, text, value):
+    build_write(client, method, {"path": text})(write_id="w")
+    with pytest.raises(zograph.WriteIdReusedError):
+        build_write(client, method, {"path": value})(write_id="w")
+
+
+@pytest.mark.parametrize("method", ["commit", "load"])
+@pytest.mark.parametrize("first_digest", [b"x", "eA=="])
+def test_write_of_times_in_their_plain_form_replays(client, method, first_digest):
+    columns = {"digest": "bytes", "day": "date", "time": "timestamp"}
+    client.commit([mutations.add_column("File", *column) for column in columns.items()])
+    is_load = method == "load"
+    options = {"file_options": {"assume_utc": True}} if is_load else {}
+    time = datetime.datetime(2026, 3, 1, tzinfo=None if is_load else datetime.UTC)
+    text = "2026-03-01T00:00:00" + ("" if is_load else "Z")
+    plain_row = {"path": "a", "digest": first_digest, "day": "2026-03-01", "time": text}
+    typed_row = {"path": "a", "digest": b"x", "day": time.date(), "time": time}
+    build_write(client, method, plain_row)(write_id="w", **options)
+    expected_row = client.get_row("File", {"path": "a"})
+    assert build_write(client, method, typed_row)(write_id="w", **options).replayed
+    build_write(client, method, typed_row)(**options)
+    assert client.get_row("File", {"path": "a"}) == expected_row
+
+
+@pytest.mark.parametrize("number", ["0x1F", "1.5f", "1e3D"])
+def test_keyword_directly_after_a_number_starts_a_write(client, number):
+    client.commit([upsert_file("a", 0)])
+    client.execute(f"MATCH (f:File) WHERE f.size < {number}SET f.size = 1")
+    assert client.get_row("File", {"path": "a"})["size"] == 1

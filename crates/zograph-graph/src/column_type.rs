@@ -114,6 +114,8 @@ impl ScalarType {
         let text = truncate_text(&found.to_json().to_string());
         let found = match found {
             Value::Bytes(_) => format!("the bytes {text} (in base64)"),
+            Value::Date(_) => format!("the date {text}"),
+            Value::Timestamp(_) => format!("the timestamp {text}"),
             Value::Float(float) if !float.is_finite() => {
                 format!("the float {text}; a missing value is null")
             }

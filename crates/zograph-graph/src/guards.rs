@@ -131,7 +131,8 @@ impl Graph<'_> {
         let Some(row) = self.get_row(table, key).await? else {
             return Ok(Some("does not exist".to_owned()));
         };
-        let difference = values.into_iter().find(|(position, value)| row[*position] != *value);
+        let difference =
+            values.into_iter().find(|(position, value)| !is_equal_value(&row[*position], value));
         Ok(difference.map(|(position, expected)| {
             let describe = |value| Record::default().with(&table.columns[position].name, value);
             format!("has {}, not {}", describe(row[position].clone()), describe(expected))
@@ -169,6 +170,18 @@ impl Graph<'_> {
             let actual = describe(row[position].clone());
             format!("has {actual}, which is not less than {}", describe(bound))
         }))
+    }
+}
+
+/// Returns whether `value` satisfies `equals`. As in keys and queries, `-0.0` equals `0.0`, which is
+/// how JavaScript writes it.
+fn is_equal_value(value: &Value, expected: &Value) -> bool {
+    match (value, expected) {
+        (Value::Float(left), Value::Float(right)) if left == right => true,
+        (Value::List(left), Value::List(right)) => {
+            left.len() == right.len() && left.iter().zip(right).all(|(l, r)| is_equal_value(l, r))
+        }
+        _ => value == expected,
     }
 }
 

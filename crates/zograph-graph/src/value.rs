@@ -7,7 +7,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::{ObjectBuilder, RefOr, schema::SchemaType};
 use zograph_commit::Result;
 
-use crate::{column_type::parse_non_finite, errors::create_invalid_request_error};
+use crate::{
+    ColumnType, ScalarType, column_type::parse_non_finite, errors::create_invalid_request_error,
+};
 
 pub(crate) const SECONDS_PER_DAY: i64 = 86_400;
 
@@ -175,8 +177,8 @@ thread_local! {
     static IS_ENCODING_REQUEST: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Like [`serde_json::to_vec`], with bytes and non-finite floats in their typed form. Decoding the
-/// result gives `request` again, whereas the plain form of responses would decode as strings.
+/// Like [`serde_json::to_vec`], with bytes, times and non-finite floats in their typed form. Decoding
+/// the result gives `request` again, whereas the plain form of responses would decode as strings.
 pub fn encode_request_json(request: &impl Serialize) -> serde_json::Result<Vec<u8>> {
     struct FlagGuard(bool);
     impl Drop for FlagGuard {
@@ -205,6 +207,12 @@ impl Serialize for Value {
             }
             Self::Bytes(_) if IS_ENCODING_REQUEST.get() => {
                 serializer.collect_map([("$bytes", self.to_string())])
+            }
+            Self::Date(_) if IS_ENCODING_REQUEST.get() => {
+                serializer.collect_map([("$date", self.to_string())])
+            }
+            Self::Timestamp(_) if IS_ENCODING_REQUEST.get() => {
+                serializer.collect_map([("$timestamp", self.to_string())])
             }
             Self::Float(_) | Self::Bytes(_) | Self::Date(_) | Self::Timestamp(_) => {
                 serializer.collect_str(self)
@@ -276,18 +284,27 @@ impl<'de> de::Visitor<'de> for JsonVisitor {
 
     /// Reads the typed form of a value whose plain form, a string, a `string` column would accept.
     fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Value, A::Error> {
+        let parse_text = |scalar, text: String| {
+            ColumnType::Scalar(scalar).parse_text(&text).map_err(de::Error::custom)
+        };
         let value = match map.next_key::<String>()?.as_deref() {
             Some("$bytes") => {
                 BASE64_STANDARD.decode(map.next_value::<String>()?).ok().map(Value::Bytes)
             }
             Some("$float64") => parse_non_finite(&map.next_value::<String>()?),
+            Some("$date") => Some(parse_text(ScalarType::Date, map.next_value()?)?),
+            Some("$timestamp") => Some(parse_text(ScalarType::Timestamp, map.next_value()?)?),
+            Some(name) if name.starts_with('$') => {
+                let message = format!("no column type holds a value of type {:.100}", &name[1..]);
+                return Err(de::Error::custom(message));
+            }
             _ => return Err(de::Error::invalid_type(de::Unexpected::Map, &self)),
         };
         match (value, map.next_key::<de::IgnoredAny>()?) {
             (Some(value), None) => Ok(value),
             _ => Err(de::Error::custom(
-                "a typed value has one field: `$bytes` with standard base64, or `$float64` with \
-                 \"NaN\", \"Infinity\" or \"-Infinity\"",
+                "a typed value has one field: `$date`, `$timestamp`, `$bytes` with standard base64, \
+                 or `$float64` with \"NaN\", \"Infinity\" or \"-Infinity\"",
             )),
         }
     }
@@ -297,7 +314,8 @@ impl utoipa::PartialSchema for Value {
     fn schema() -> RefOr<utoipa::openapi::Schema> {
         let description = "A column value. bytes are base64, a date is YYYY-MM-DD, and a \
                            timestamp is RFC 3339 with at most six fractional digits. \
-                           {\"$bytes\": \"aGk=\"} and {\"$float64\": \"NaN\"} fit no other type.";
+                           {\"$bytes\": \"aGk=\"}, {\"$float64\": \"NaN\"}, and likewise $date and \
+                           $timestamp, fit no other type.";
         ObjectBuilder::new().schema_type(SchemaType::AnyValue).description(Some(description)).into()
     }
 }

@@ -6,6 +6,7 @@ from typing import Any, Unpack
 from msgspec import Struct, convert
 
 from . import errors
+from ._json import add_value_types
 from ._operations import Operations
 from .models import (
     BranchInfo,
@@ -238,5 +239,6 @@ class BranchOperations(Operations):
         **options: Unpack[VersionOptions],
     ) -> RowHistory:
         """Returns a page of the commits that changed one row, newest first."""
+        key = add_value_types(key)
         fields = self._build_fields(options, table=table, key=key, limit=limit, cursor=cursor)
         return await self._session.fetch_json("POST", "/v1/history", fields, RowHistory)

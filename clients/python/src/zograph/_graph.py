@@ -11,7 +11,7 @@ from ._operations import Operations
 from ._queries import fetch_table
 from ._session import build_request
 from ._streams import ArrowDecoder, ResultStream
-from ._writes import Write
+from ._writes import TableList
 from .models import CommitInfo, ReadResult, Receipt, Row, TableInfo, WriteStatus
 from .mutations import Mutation, Record
 from .options import BranchOptions, SnapshotOptions, VersionOptions, WriteOptions
@@ -26,10 +26,6 @@ _ROW_PAGE_LENGTH = 10_000
 class _LogPage(Struct):
     commits: list[CommitInfo]
     next_cursor: str | None
-
-
-class _TableList(Struct):
-    tables: list[TableInfo]
 
 
 class _Version(Struct):
@@ -52,9 +48,7 @@ class GraphOperations(Operations):
             expected_version=expected_version,
             preconditions=list(preconditions),
         )
-        typed = {name: add_value_types(fields[name]) for name in ("preconditions", "mutations")}
-        write = Write(self._session, fields, Receipt)
-        return await write.send_fields("POST", "/v1/commit", fields, typed)
+        return await self._send_write("POST", "/v1/commit", fields, Receipt)
 
     async def get_write_status(
         self, write_id: str, *, cancel: bool = False, **options: Unpack[BranchOptions]
@@ -77,7 +71,7 @@ class GraphOperations(Operations):
         self, requests: Iterable[Mapping[str, Any]], **options: Unpack[SnapshotOptions]
     ) -> ReadResult:
         """Runs `get`, `edges` and `scan` requests on one snapshot, and returns a page of each."""
-        fields = self._build_fields(options, requests=list(requests))
+        fields = self._build_fields(options, requests=add_value_types(list(requests)))
         return await self._session.fetch_json("POST", "/v1/read", fields, ReadResult)
 
     async def get_version(self, **options: Unpack[SnapshotOptions]) -> int:
@@ -151,7 +145,7 @@ class GraphOperations(Operations):
     async def list_tables(self, **options: Unpack[VersionOptions]) -> list[TableInfo]:
         """Returns the tables in name order."""
         fields = self._build_fields(options)
-        return (await self._session.fetch_json("GET", "/v1/tables", fields, _TableList)).tables
+        return (await self._session.fetch_json("GET", "/v1/tables", fields, TableList)).tables
 
     async def iterate_log(
         self, *, ancestors: bool = False, page_length: int = 100, **options: Unpack[BranchOptions]

@@ -7,7 +7,7 @@ import math
 import os
 import tempfile
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from functools import partial
 from typing import IO, Any, NamedTuple, Protocol, Unpack, cast
 
@@ -15,7 +15,14 @@ import msgspec
 
 from . import errors
 from ._dispatch import Attempts, Request
-from ._json import add_value_types, encode_json_lines, remove_value_types
+from ._json import (
+    EARLIER_PLAIN_KEYS,
+    add_utc_offsets,
+    add_value_types,
+    encode_json_lines,
+    iterate_typed_columns,
+    remove_line_types,
+)
 from ._operations import Operations
 from ._session import build_request
 from ._writes import Write
@@ -55,6 +62,13 @@ class _OpenSource(NamedTuple):
     has_typed_values: bool = False
 
 
+class _UploadedSource(NamedTuple):
+    typed_input: dict[str, Any]
+    # For each of `EARLIER_PLAIN_KEYS`, its form if a replay may need that, or else the same.
+    earlier_inputs: list[dict[str, Any]]
+    typed_columns: set[tuple[str, str]]
+
+
 def _open_source(source: Source, stack: contextlib.ExitStack, options: FileOptions) -> _OpenSource:
     if isinstance(source, str | os.PathLike):
         return _OpenSource(stack.enter_context(open(source, "rb")), os.fspath(source), options)
@@ -76,18 +90,27 @@ def _open_source(source: Source, stack: contextlib.ExitStack, options: FileOptio
         while batch := list(itertools.islice(rows, _ROW_BATCH_LENGTH)):
             typed_batch = add_value_types(batch)
             has_typed_values |= typed_batch is not batch
-            file.write(encode_json_lines(typed_batch))
+            lines = encode_json_lines(typed_batch)
+            file.write(add_utc_offsets(lines) if options.get("assume_utc") else lines)
         options["format"] = "jsonl"
     file.seek(0)
     return _OpenSource(file, type(source).__name__, options, has_typed_values)
 
 
-def _copy_without_types(file: IO[bytes], stack: contextlib.ExitStack) -> IO[bytes]:
+def _copy_without_types(
+    file: IO[bytes], keys: Collection[str], stack: contextlib.ExitStack
+) -> IO[bytes]:
     copy = stack.enter_context(tempfile.TemporaryFile())  # noqa: SIM115
     file.seek(0)
-    copy.writelines(map(remove_value_types, file))
+    copy.writelines(remove_line_types(line, keys) for line in file)
     copy.seek(0)
     return copy
+
+
+def _list_typed_columns(file: IO[bytes], table: str) -> set[tuple[str, str]]:
+    file.seek(0)
+    rows = map(msgspec.json.decode, file)
+    return {(table, column) for row in rows for column in iterate_typed_columns(row)}
 
 
 def _read_bytes(file: IO[bytes], byte_count: int) -> bytes:
@@ -155,10 +178,10 @@ class LoadOperations(Operations):
         deletion = build_request("DELETE", "/v1/uploads", write.identity)
         try:
             forms = [await self._upload_source(write, *pair, file_options) for pair in sources]
-            inputs = [typed_input for typed_input, _ in forms]
-            typed = {name: add_value_types(fields.get(name)) for name in ("preconditions", "scip")}
-            fields["inputs"], typed["inputs"] = [plain_input for _, plain_input in forms], inputs
-            result = await write.send_fields("POST", "/v1/loads", fields, typed)
+            inputs = fields["inputs"] = [form.typed_input for form in forms]
+            earlier_inputs = list(zip(*(form.earlier_inputs for form in forms), strict=True))
+            columns = [column for form in forms for column in form.typed_columns]
+            result = await write.send_fields("POST", "/v1/loads", fields, earlier_inputs, columns)
         except Exception as error:
             # Another process may be loading the same parts under the caller's write ID.
             if write.is_id_generated and not isinstance(error, errors.OutcomeUnknownError):
@@ -175,8 +198,7 @@ class LoadOperations(Operations):
 
     async def _upload_source(
         self, write: Write[LoadResult], table: str | None, source: Source, options: FileOptions
-    ) -> tuple[dict[str, Any], dict[str, Any]]:
-        """Returns the input, and its plain form if a replay may need that, or else the same."""
+    ) -> _UploadedSource:
         run_blocking = self._session.transport.run_blocking
         with contextlib.ExitStack() as stack:
             opened = await run_blocking(partial(_open_source, source, stack, options))
@@ -184,9 +206,13 @@ class LoadOperations(Operations):
             typed_input = fields | await self._upload_file(write, opened.file, table is None)
             may_replay = opened.has_typed_values and not write.is_id_generated
             if not may_replay or await self._fetch_receipt(write.identity) is None:
-                return typed_input, typed_input
-            plain_file = await run_blocking(partial(_copy_without_types, opened.file, stack))
-            return typed_input, fields | await self._upload_file(write, plain_file, False)
+                return _UploadedSource(typed_input, [typed_input] * len(EARLIER_PLAIN_KEYS), set())
+            earlier_inputs = []
+            for keys in EARLIER_PLAIN_KEYS:
+                file = await run_blocking(partial(_copy_without_types, opened.file, keys, stack))
+                earlier_inputs.append(fields | await self._upload_file(write, file, False))
+            columns = await run_blocking(partial(_list_typed_columns, opened.file, table or ""))
+            return _UploadedSource(typed_input, earlier_inputs, columns)
 
     async def _upload_file(
         self, write: Write[LoadResult], file: IO[bytes], may_inline: bool

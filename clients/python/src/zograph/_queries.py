@@ -21,9 +21,11 @@ T = TypeVar("T")
 
 _STREAM_PATH = "/v1/query-stream"
 
-# Strings, quoted names, comments, and the names of properties, parameters, labels and map keys.
+# Strings, quoted names, comments, the names of properties, parameters, labels and map keys, and
+# numbers that can end with a letter.
 _NON_KEYWORD_PATTERN = re.compile(
-    r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`[^`]*`|//[^\n\r]*|[.$:][A-Za-z_]\w*|\b\w+(?=:)""",
+    r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`[^`]*`|//[^\n\r]*|[.$:][A-Za-z_]\w*|\b\w+(?=:)"""
+    r"|(?<![A-Za-z_])0[xX](?:_?[0-9A-Fa-f])+|(?:\.|\d[eE][+-]?)\d[\d_]*[fFdD](?=\w)",
     re.DOTALL,
 )
 _WRITE_KEYWORD_PATTERN = re.compile(

@@ -1,7 +1,8 @@
 """The outcome of a write: its attempts, its job, and the status call after a lost reply."""
 
+import contextlib
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
@@ -9,13 +10,42 @@ import msgspec
 
 from . import errors
 from ._dispatch import Attempts, Request
+from ._json import EARLIER_PLAIN_KEYS, add_value_types, iterate_typed_columns, remove_value_types
 from ._session import Session, build_request, convert_reply, generate_write_id
-from .models import JobInfo, WriteStatus
+from .models import JobInfo, Receipt, TableInfo, WriteStatus
 
 T = TypeVar("T")
 
 _MIN_POLL_INTERVAL_S = 0.01
 _MAX_POLL_INTERVAL_S = 1.0
+# The fields of writes that hold column values.
+_VALUE_FIELDS = ("mutations", "preconditions", "resolutions", "scip")
+
+
+class TableList(msgspec.Struct):
+    tables: list[TableInfo]
+
+
+def _list_string_columns(tables: Sequence[TableInfo]) -> set[tuple[str, str]]:
+    """Returns the table and the lower-case name of each column that holds strings."""
+    columns = {
+        (table.name, column.name.lower())
+        for table in tables
+        for column in table.columns
+        if column.type in ("string", "list<string>")
+    }
+    nodes = {it.name for it in tables if (it.name, (it.primary_key or "").lower()) in columns}
+    columns |= {(it.name, "from") for it in tables if it.from_table in nodes}
+    return columns | {(it.name, "to") for it in tables if it.to_table in nodes}
+
+
+def _list_typed_columns(typed_fields: Mapping[str, Any]) -> set[tuple[str, str]]:
+    columns = set()
+    for name, value in typed_fields.items():
+        for item in [value] if name == "scip" else value:
+            table = item["table_prefix"] + "File" if name == "scip" else item["table"]
+            columns |= {(table, column) for column in iterate_typed_columns(item)}
+    return columns
 
 
 def format_job_path(job_id: str) -> str:
@@ -54,21 +84,45 @@ class Write(Generic[T]):
         method: str,
         path: str,
         fields: Mapping[str, Any],
-        typed_fields: Mapping[str, Any] | None = None,
+        earlier_inputs: Sequence[Any] = (),
+        input_columns: Collection[tuple[str, str]] = (),
     ) -> T:
         """Returns the write's result, or raises an error that is final for all its attempts.
 
-        `typed_fields` replace those of `fields` by their typed form, which is another payload. If
-        the ID is committed with the plain form, as earlier releases sent it, that form is replayed.
+        Values are sent in their typed form, which is another payload. If the ID is committed with
+        the plain form, as earlier releases sent it, that form is replayed. A load has
+        `earlier_inputs` for each of `EARLIER_PLAIN_KEYS`, and typed values in `input_columns`.
         """
         fields = {**fields, **self.identity}
-        request = build_request(method, path, {**fields, **(typed_fields or {})})
+        typed = {name: add_value_types(fields[name]) for name in _VALUE_FIELDS if fields.get(name)}
+        typed = {name: value for name, value in typed.items() if value is not fields[name]}
+        request = build_request(method, path, fields | typed)
         try:
             return await self._send_request(request)
         except errors.WriteIdReusedError:
-            if (plain_request := build_request(method, path, fields)) == request:
+            columns = _list_typed_columns(typed).union(input_columns)
+            # In such a column, the committed write had a string, which this one has not.
+            if not columns or columns & await self._fetch_string_columns():
                 raise
-        return await self._send_request(plain_request)
+            for index, keys in enumerate(EARLIER_PLAIN_KEYS):
+                plain = remove_value_types(typed, keys)
+                plain |= {"inputs": earlier_inputs[index]} if earlier_inputs else {}
+                previous_request, request = request, build_request(method, path, fields | plain)
+                if request != previous_request:
+                    with contextlib.suppress(errors.WriteIdReusedError):
+                        return await self._send_request(request)
+            raise
+
+    async def _fetch_string_columns(self) -> set[tuple[str, str]]:
+        """Returns those at the version of the committed ID, or none if it is no longer readable."""
+        fetch_json = self._session.fetch_json
+        try:
+            receipt = await fetch_json("GET", "/v1/writes", self.identity, Receipt)
+            fields = {"branch": self.identity["branch"], "version": receipt.version}
+            tables = (await fetch_json("GET", "/v1/tables", fields, TableList)).tables
+        except errors.ZographError:
+            return set()
+        return _list_string_columns(tables)
 
     async def _send_request(self, request: Request) -> T:
         async def run_attempt(attempts: Attempts) -> T:

@@ -16,7 +16,11 @@ Exit codes:
   4  Not found or expired
   5  Missing token or right, or the store denies access
   6  Unavailable or throttled; nothing was written
-  7  The write's outcome is unknown; ask `zograph status`";
+  7  The write's outcome is unknown; ask `zograph status`
+141  The reader closed stdout before the end of a streamed read";
+
+/// What a shell reports for a command that `SIGPIPE` has ended.
+const CLOSED_STDOUT_EXIT_CODE: u8 = 141;
 
 fn get_exit_code(code: ErrorCode) -> u8 {
     match code {
@@ -35,7 +39,7 @@ fn get_exit_code(code: ErrorCode) -> u8 {
 pub(crate) fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
     // Only a command that streams a read stops for this reason.
     if crate::output::is_closed_stdout(error) {
-        return ExitCode::SUCCESS;
+        return ExitCode::from(CLOSED_STDOUT_EXIT_CODE);
     }
     let database_error = error.downcast_ref::<Error>();
     let json = database_error.filter(|_| is_json).map(ErrorResponse::from);

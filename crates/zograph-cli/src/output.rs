@@ -40,7 +40,8 @@ impl Output {
 /// Prints a line unless stdout is closed. The command continues either way, so that its effects and
 /// its exit code do not depend on how much of its output is read.
 pub(crate) fn print_line(text: &str) -> Result<()> {
-    ignore_closed_stdout(print_streamed_line(text))
+    print_streamed_line(text)
+        .or_else(|error| if is_closed_stdout(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Fails if stdout is closed, so that a command that streams a read can stop.
@@ -51,10 +52,6 @@ pub(crate) fn print_streamed_line(text: &str) -> Result<()> {
 /// Returns whether the reader of stdout has closed it, as in `zograph changes | head`.
 pub(crate) fn is_closed_stdout(error: &anyhow::Error) -> bool {
     error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
-}
-
-pub(crate) fn ignore_closed_stdout(result: Result<()>) -> Result<()> {
-    result.or_else(|error| if is_closed_stdout(&error) { Ok(()) } else { Err(error) })
 }
 
 /// Escapes control characters, so that stored text cannot forge lines or control the terminal.

@@ -168,7 +168,7 @@ impl Error {
     /// Returns the attached JSON object, or an empty one.
     pub fn get_details(&self) -> serde_json::Value {
         let parsed = self.details.as_deref().and_then(|text| serde_json::from_str(text).ok());
-        parsed.unwrap_or_else(|| serde_json::json!({}))
+        parsed.map_or_else(|| serde_json::json!({}), |crate::json::PlainJson(details)| details)
     }
 }
 

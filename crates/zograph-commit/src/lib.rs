@@ -46,6 +46,7 @@ pub mod format;
 mod heads;
 mod identity;
 mod jobs;
+pub mod json;
 mod key_generator;
 mod listing;
 mod log;

@@ -14,6 +14,7 @@ use zograph::maintenance::{JobAccepted, JobInfo, JobProgress};
 use zograph::{
     Error, ErrorCode, Result, Runtime, WriteStatus, WriteStatusRequest, generate_write_id,
 };
+use zograph_commit::json::PlainJson;
 use zograph_server::is_timeout_error;
 
 use super::jobs::format_job_path;
@@ -77,7 +78,7 @@ impl<F: FnMut(&JobProgress)> WriteCall<'_, F> {
         let mut job_count = 0;
         let error = loop {
             let (job_id, is_own_job) = match self.client.send_with_retries(&self.request).await {
-                Ok(response) => match serde::Deserialize::deserialize(&response) {
+                Ok(PlainJson(response)) => match serde::Deserialize::deserialize(&response) {
                     Ok(JobAccepted { job_id }) => {
                         self.request.add_undecided_copy();
                         (job_id, true)
@@ -163,8 +164,8 @@ impl<F: FnMut(&JobProgress)> WriteCall<'_, F> {
     /// Resends a write whose ID is committed. Only a replay shows that the commit has this payload,
     /// and returns its whole answer.
     async fn fetch_receipt<T: DeserializeOwned>(&mut self, is_own_commit: bool) -> Result<T> {
-        let response = self.client.send_with_retries::<Json>(&self.request).await;
-        let response = response.and_then(|mut response| {
+        let response = self.client.send_with_retries(&self.request).await;
+        let response = response.and_then(|PlainJson(mut response)| {
             if let Some(replayed) = response.get_mut("replayed").filter(|_| is_own_commit) {
                 *replayed = false.into();
             }

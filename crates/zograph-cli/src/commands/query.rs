@@ -15,6 +15,7 @@ use zograph::query::{
     split_statements,
 };
 use zograph::{ColumnType, Runtime};
+use zograph_commit::json::PlainJson;
 use zograph_store::boxed_future;
 
 use self::stream::{ResultFormat, print_stream};
@@ -24,7 +25,7 @@ use super::{
 };
 use crate::client::IfMissing;
 use crate::input::read_text;
-use crate::output::{escape_controls, format_table, ignore_closed_stdout};
+use crate::output::{escape_controls, format_table, is_closed_stdout};
 
 const EXPIRED_ROWS_NOTICE: &str = "the returned rows have expired";
 
@@ -87,8 +88,8 @@ fn parse_parameter(text: &str) -> Result<(String, Parameter)> {
     {
         return Ok((name.to_owned(), column_type.parse_text(value)?.into()));
     }
-    let value = match serde_json::from_str::<Json>(value) {
-        Ok(json) => zograph::check_json_integers(value.as_bytes()).map(|()| json)?,
+    let value = match serde_json::from_str(value) {
+        Ok(PlainJson(json)) => zograph::check_json_integers(value.as_bytes()).map(|()| json)?,
         Err(_) => value.into(),
     };
     Ok((name.to_owned(), value.into()))
@@ -159,8 +160,13 @@ async fn run_script(arguments: QueryArguments, client: &Client, output: Output) 
         let request = QueryRequest { query: statements[0].to_owned(), ..template };
         return print_stream(request, format, client).await;
     }
+    let mut stream_result = Ok(());
     for (position, statement) in statements.iter().enumerate() {
         let result = run_statement(statement, &template, client, output).await;
+        if result.as_ref().is_err_and(is_closed_stdout) {
+            stream_result = result;
+            continue;
+        }
         match statements.len() {
             1 => result?,
             count => result.with_context(|| {
@@ -171,7 +177,7 @@ async fn run_script(arguments: QueryArguments, client: &Client, output: Output) 
             })?,
         }
     }
-    Ok(())
+    stream_result
 }
 
 async fn run_statement(
@@ -190,7 +196,7 @@ async fn run_statement(
         Ok(false) | Err(_) => match client.post_json("/v1/query", &request).await {
             Err(error) if error.get_details()["reason"] == "ResultTooLarge" => {
                 let format = if output.is_json { ResultFormat::Json } else { ResultFormat::Table };
-                return ignore_closed_stdout(print_stream(request, format, client).await);
+                return print_stream(request, format, client).await;
             }
             response => response?,
         },

@@ -1,9 +1,10 @@
-//! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses, and
-//! rounds an integer beyond 64 bits.
+//! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses, rounds
+//! an integer beyond 64 bits, and replaces an object with the private key of `serde_json`.
 
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use zograph_commit::json::PlainJson;
 
 /// Replaces the tool of a call that cannot be parsed. Its argument `message` has the cause.
 pub(super) const MALFORMED_CALL_TOOL: &str = "zograph/malformed_call";
@@ -44,7 +45,13 @@ pub(super) fn open_input() -> impl AsyncRead + Send + Unpin {
 
 /// Returns `None` if `line` is valid and exact JSON, or has no ID to answer.
 fn replace_malformed_request(line: &[u8]) -> Option<Value> {
-    let cause = zograph::parse_exact_json::<Value>(line).err()?;
+    let cause = match zograph::parse_exact_json(line) {
+        Ok(PlainJson(request)) if serde_json::from_slice(line).ok().as_ref() == Some(&request) => {
+            return None;
+        }
+        Ok(_) => "MCP cannot pass an object with the key `$serde_json::private::RawValue`".into(),
+        Err(error) => error.to_string(),
+    };
     let text = String::from_utf8_lossy(line);
     // Python writes non-finite floats as these words.
     let parse_without_words =
@@ -69,7 +76,8 @@ mod tests {
             format!(r#"{{"method": "tools/call", "params": {{"arguments": {value}}}, "id": 7}}"#)
         };
         let nested = "[".repeat(200) + &"]".repeat(200);
-        for value in [r#""\ud83d""#, "1e999", "18446744073709551617", "NaN", "-Infinity", &nested] {
+        let (integer, map) = ("18446744073709551617", r#"{"$serde_json::private::RawValue": "1"}"#);
+        for value in [r#""\ud83d""#, "1e999", integer, "NaN", "-Infinity", &nested, map] {
             let request = replace_malformed_request(build_line(value).as_bytes()).unwrap();
             assert_eq!(request["id"], 7);
             assert_eq!(request["params"]["name"], MALFORMED_CALL_TOOL);

@@ -8,6 +8,7 @@ use rmcp::model::{JsonObject, Tool, ToolAnnotations};
 use serde_json::{Value, json};
 use zograph::query::is_write_statement;
 use zograph::{Error, ErrorCode, Runtime};
+use zograph_commit::json::PlainJson;
 use zograph_store::boxed_future;
 
 use crate::client::Client;
@@ -101,10 +102,11 @@ impl Endpoint {
         if self.is_write && is_read {
             arguments.insert("read_only".to_owned(), true.into());
         }
-        match is_read {
-            true => client.call_endpoint(self.method.clone(), self.path, &arguments).await,
-            false => client.send_write(self.method.clone(), self.path, &arguments).await,
-        }
+        let PlainJson(response) = match is_read {
+            true => client.call_endpoint(self.method.clone(), self.path, &arguments).await?,
+            false => client.send_write(self.method.clone(), self.path, &arguments).await?,
+        };
+        Ok(response)
     }
 
     /// Returns whether this tool runs statements, and none of those in `arguments` can write.

@@ -23,6 +23,7 @@ pub struct ErrorBody {
     pub message: String,
     /// Machine-readable values that depend on the error.
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "zograph_commit::json::deserialize_value")]
     pub details: serde_json::Value,
 }
 

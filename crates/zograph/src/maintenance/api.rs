@@ -154,6 +154,7 @@ pub struct JobError {
     pub code: ErrorCode,
     pub message: String,
     #[schema(value_type = Object)]
+    #[serde(deserialize_with = "zograph_commit::json::deserialize_value")]
     pub details: serde_json::Value,
 }
 
@@ -173,6 +174,7 @@ pub struct JobInfo {
     pub write_id: Option<String>,
     /// Present once the job has succeeded. Its fields depend on `kind`.
     #[schema(value_type = Option<Object>)]
+    #[serde(default, deserialize_with = "zograph_commit::json::deserialize_optional_value")]
     pub result: Option<serde_json::Value>,
     /// Present once the job has failed.
     pub error: Option<JobError>,

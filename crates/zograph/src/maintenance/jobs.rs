@@ -5,6 +5,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use serde::Serialize;
 use zograph_commit::format::WriteRecord;
+use zograph_commit::json::PlainJson;
 use zograph_commit::{
     Branch, Error, ErrorCode, JobId, JobStatus, Result, SINGLE_BRANCH_SUFFIX, Snapshot,
 };
@@ -117,13 +118,14 @@ async fn describe_job(branch: &Branch, id: JobId, status: JobStatus) -> Result<J
             }
             (info.state, info.write_id) = (JobState::Succeeded, write_id);
             let (counts, result) = crate::counts::split_result(&result);
-            info.result = serde_json::from_slice(&result).ok().map(|result| match result {
-                // The stored result of a statement.
-                serde_json::Value::Array(values) => {
-                    ["columns", "rows", "column_types"].into_iter().zip(values).collect()
-                }
-                result => result,
-            });
+            info.result =
+                serde_json::from_slice(&result).ok().map(|PlainJson(result)| match result {
+                    // The stored result of a statement.
+                    serde_json::Value::Array(values) => {
+                        ["columns", "rows", "column_types"].into_iter().zip(values).collect()
+                    }
+                    result => result,
+                });
             if let (Some(serde_json::Value::Object(fields)), Some(counts)) =
                 (&mut info.result, counts)
             {

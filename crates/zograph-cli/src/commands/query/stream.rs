@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use zograph::query::QueryRequest;
 use zograph::stream::{ARROW_MESSAGE_MARKER, QueryStreamRequest, StreamFormat};
+use zograph_commit::json::PlainJson;
 use zograph_store::boxed_future;
 
 use super::{format_row_count, format_rows};
@@ -84,7 +85,9 @@ async fn print_table(stream: &mut ResultStream<'_>, output: &mut impl Write) -> 
     let Header { version, columns } = serde_json::from_slice(stream.get_header())?;
     let mut row_count = 0;
     while let Record::Batch(line) = stream.read_record().await? {
-        let Batch::<Vec<_>> { rows } = serde_json::from_slice(&line)?;
+        let Batch::<Vec<Vec<PlainJson>>> { rows } = serde_json::from_slice(&line)?;
+        let rows =
+            Vec::from_iter(rows.into_iter().map(|row| row.into_iter().map(|it| it.0).collect()));
         if rows.is_empty() {
             continue;
         }

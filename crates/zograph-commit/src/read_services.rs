@@ -56,3 +56,12 @@ impl Node {
         is_same.then(|| self.get_branch(&address.name).ok())?
     }
 }
+
+impl Branch {
+    /// Waits until a forwarded read of [`ReadClass::Large`](crate::ReadClass) may build the rest of a
+    /// large answer. For any other read it returns at once.
+    pub async fn admit_large_answer(&self) -> crate::Result<()> {
+        let admission = self.0.scope.context.read_queues.admit_large_answer().await;
+        admission.map_err(|_| self.0.read_router.create_overload_error())
+    }
+}

@@ -19,6 +19,9 @@ use crate::{
     page::{JsonPage, Page},
 };
 
+/// A replica builds few answers of more than this size at a time.
+const MAX_SMALL_RESPONSE_BYTES: usize = 256 << 10;
+
 /// The version of a paged read, and the last key that it returned.
 type PagePosition = (u64, Bytes);
 
@@ -98,17 +101,29 @@ impl Reader<'_> {
         // Equal shares keep the page boundaries independent of the order in which reads complete.
         let max_page_bytes = MAX_RESPONSE_BYTES / self.request.requests.len();
         let (mut page, mut row_count, mut page_bytes) = (P::new(table, version, index), 0, 0);
-        let last_key = scanner.visit_entries(|key, value| {
-            match page.push_row(table, direction, key, value.unwrap_or_default()) {
-                Ok(row_bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + row_bytes),
-                Err(error) => return ControlFlow::Break(Err(error)),
+        let mut is_admitted = false;
+        let last_key = loop {
+            // It breaks without a key when the answer becomes large.
+            let visit = scanner.visit_entries(|key, value| {
+                match page.push_row(table, direction, key, value.unwrap_or_default()) {
+                    Ok(bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + bytes),
+                    Err(error) => return ControlFlow::Break(Err(error)),
+                }
+                if row_count == limit || page_bytes >= max_page_bytes {
+                    return ControlFlow::Break(Ok(Some(Bytes::copy_from_slice(key))));
+                }
+                let response_bytes = self.response_bytes.load(Ordering::Relaxed) + page_bytes;
+                match !is_admitted && response_bytes > MAX_SMALL_RESPONSE_BYTES {
+                    true => ControlFlow::Break(Ok(None)),
+                    false => ControlFlow::Continue(()),
+                }
+            });
+            match visit.await?.transpose()? {
+                Some(None) => Box::pin(self.cursors.branch.admit_large_answer()).await?,
+                last_key => break last_key.flatten(),
             }
-            if row_count == limit || page_bytes >= max_page_bytes {
-                return ControlFlow::Break(Ok(Bytes::copy_from_slice(key)));
-            }
-            ControlFlow::Continue(())
-        });
-        let last_key = last_key.await?.transpose()?;
+            is_admitted = true;
+        };
         self.count_bytes(page_bytes)?;
         if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()

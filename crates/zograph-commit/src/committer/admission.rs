@@ -44,6 +44,8 @@ struct Pending {
     write_key: Option<WriteKey>,
     /// Whether only `waiters` need its outcome.
     is_cancellable: bool,
+    /// While it waits for a reservation, whether its credits count it as blocked.
+    reservation_wait: Option<bool>,
 }
 
 /// The digests of a write ID and of its payload.
@@ -153,7 +155,10 @@ impl AttemptTable {
         let (waiter, receiver) = oneshot::channel();
         let original = self.pending.get_mut(&original_id)?;
         original.waiters.push(waiter);
-        self.credits[original.cost.class].record_copy();
+        // A shorter queue would not answer a write that waits for a reservation any sooner.
+        if original.reservation_wait.is_none() {
+            self.credits[original.cost.class].record_copy();
+        }
         Some((receiver, nonce))
     }
 
@@ -210,7 +215,9 @@ impl AttemptTable {
         }
         let has_priority = attempt.request.has_priority();
         let is_cancellable = !has_priority && !came_through_store;
-        let pending = Pending { waiters: vec![waiter], sender, cost, write_key, is_cancellable };
+        let (waiters, reservation_wait) = (vec![waiter], None);
+        let pending =
+            Pending { waiters, sender, cost, write_key, is_cancellable, reservation_wait };
         self.pending.insert(attempt.id, pending);
         let priority = if has_priority { Priority::Control } else { Priority::Commit };
         // Writes beyond their sender's credit must not delay those of the same token through other senders.
@@ -223,6 +230,21 @@ impl AttemptTable {
         self.pending.get(&id).is_some_and(|pending| {
             pending.is_cancellable && pending.waiters.iter().all(oneshot::Sender::is_closed)
         })
+    }
+
+    /// Records that the attempt `id` waits for a reservation, which is no evidence of overload.
+    pub(super) fn begin_reservation_wait(&mut self, id: AttemptId) {
+        if let Some(Pending { sender, cost, reservation_wait, .. }) = self.pending.get_mut(&id) {
+            *reservation_wait = Some(self.credits[cost.class].add_blocked(*sender, cost.units));
+        }
+    }
+
+    pub(super) fn end_reservation_wait(&mut self, id: AttemptId) {
+        if let Some(Pending { sender, cost, reservation_wait, .. }) = self.pending.get_mut(&id)
+            && reservation_wait.take() == Some(true)
+        {
+            self.credits[cost.class].remove_blocked(*sender, cost.units);
+        }
     }
 
     /// Counts the `units` of requests that now wait only for the store.

@@ -30,6 +30,9 @@ const MAX_UNITS_PER_COPY: usize = 8;
 /// refuse writes that overlap by chance while the committer is idle.
 const SLACK_UNITS: usize = 3;
 
+/// Further small requests that wait for a reservation count as queued, which bounds their memory.
+const MAX_BLOCKED_UNITS: usize = 1024;
+
 /// The evidence that the queue is too long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Overload {
@@ -55,6 +58,8 @@ pub(super) struct PublisherLoad {
 struct Share {
     /// Admitted and not yet answered.
     pending: usize,
+    /// Admitted, but not in `pending`, because they wait for a reservation and leave the threads idle.
+    blocked: usize,
     /// Granted to waiting requests that have not arrived.
     promised: usize,
     /// The highest demand in this period and in the previous one.
@@ -74,6 +79,7 @@ pub(super) struct CreditAllocator {
     shares: HashMap<SenderId, Share>,
     /// The sums over `shares`.
     pending: usize,
+    blocked: usize,
     promised: usize,
     /// The part of `pending` that is sequenced.
     publishing: usize,
@@ -105,6 +111,7 @@ impl CreditAllocator {
             limits,
             shares: HashMap::new(),
             pending: 0,
+            blocked: 0,
             promised: 0,
             publishing: 0,
             fair_share: usize::MAX,
@@ -150,13 +157,16 @@ impl CreditAllocator {
         if demand.has_inherited_overload {
             self.shorten_queue(Overload::Sustained);
         }
-        let total = demand.in_flight.saturating_add(demand.waiting).min(u32::MAX as usize);
         let share = self.shares.entry(sender).or_default();
+        let blocked = share.blocked;
+        let total = demand.in_flight.saturating_sub(blocked).saturating_add(demand.waiting);
+        let total = total.min(u32::MAX as usize);
         share.peak_demands[0] = share.peak_demands[0].max(total);
         let credit = self.compute_credit(sender);
         // The last request that is sent may end beyond the credit.
         let overshoot = if self.class == SizeClass::Large { MAX_COST_UNITS } else { 0 };
-        let sendable = if credit.units > demand.in_flight { credit.units + overshoot } else { 0 };
+        let sendable =
+            if credit.units > demand.in_flight { credit.units - blocked + overshoot } else { 0 };
         let share = self.shares.entry(sender).or_default();
         self.promised -= share.promised;
         share.promised = total.min(sendable).saturating_sub(share.pending);
@@ -177,6 +187,24 @@ impl CreditAllocator {
         self.pending += units;
         share.peak_demands[0] = share.peak_demands[0].max(share.pending);
         share.is_limited
+    }
+
+    /// Takes a request that waits for a reservation out of the queue. Returns false if it stays.
+    pub(super) fn add_blocked(&mut self, sender: SenderId, units: usize) -> bool {
+        if self.class == SizeClass::Large || self.blocked + units > MAX_BLOCKED_UNITS {
+            return false;
+        }
+        let share = self.shares.entry(sender).or_default();
+        (share.pending, share.blocked) = (share.pending - units, share.blocked + units);
+        (self.pending, self.blocked) = (self.pending - units, self.blocked + units);
+        true
+    }
+
+    /// Undoes a successful [`add_blocked`](Self::add_blocked).
+    pub(super) fn remove_blocked(&mut self, sender: SenderId, units: usize) {
+        let share = self.shares.entry(sender).or_default();
+        (share.pending, share.blocked) = (share.pending + units, share.blocked - units);
+        (self.pending, self.blocked) = (self.pending + units, self.blocked - units);
     }
 
     pub(super) fn record_sequenced(&mut self, units: usize) {
@@ -256,7 +284,8 @@ impl CreditAllocator {
             capacity.saturating_sub(used_by_others).min(self.fair_share).max(guaranteed) + slack;
         let desired = share.get_desired_credit(self.class);
         share.is_limited = available < desired;
-        Credit { units: desired.min(available), is_limited: share.is_limited }
+        // The sender counts its blocked requests as in flight.
+        Credit { units: desired.min(available) + share.blocked, is_limited: share.is_limited }
     }
 
     /// Takes the publisher's report, and starts a new period if one is due.
@@ -284,7 +313,7 @@ impl CreditAllocator {
         self.shares.retain(|_, share| {
             share.promised = 0;
             share.peak_demands = [share.pending, share.peak_demands[0]];
-            share.peak_demands != [0, 0]
+            share.peak_demands != [0, 0] || share.blocked > 0
         });
         // A limited sender refuses its excess, so its demand is unknown.
         let demands = (self.shares.values())
@@ -354,6 +383,20 @@ mod tests {
         let phases = [(3000, 100), (4096, 0), (100, 200), (0, 0)];
         let capacities = phases.map(|(units, copy_count)| run_periods(units, copy_count));
         assert_eq!(capacities, [4096, 1000, 150, 4096]);
+    }
+
+    #[test]
+    fn requests_that_wait_for_a_reservation_leave_a_short_queue_to_the_others() {
+        let (now, sender) = (Instant::now(), SenderId(1));
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 4096..=4096, now);
+        allocator.add_pending(sender, 500);
+        assert!(allocator.add_blocked(sender, 500));
+        allocator.shorten_queue(Overload::Resent);
+        (1..5).for_each(|it| allocator.update_load(<_>::default(), now + QUEUE_TIME * it));
+        let demand = Demand { in_flight: 500, waiting: 10, has_inherited_overload: false };
+        assert!(allocator.grant_credit(sender, demand).units >= 510);
+        allocator.remove_blocked(sender, 500);
+        assert_eq!(allocator.get_pending_units(), 500);
     }
 
     #[test]

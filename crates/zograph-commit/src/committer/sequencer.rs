@@ -183,6 +183,7 @@ impl Sequencer {
                     return self.finish_request(queued, evaluation);
                 }
                 self.release_reservation(queued.ticket);
+                self.committer.attempts.lock().begin_reservation_wait(queued.id);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
             let validity = self.check_evaluation(&queued, &mut evaluation);
@@ -356,6 +357,7 @@ impl Sequencer {
 
     fn release_reservation(&mut self, ticket: Ticket) {
         for (ticket, (queued, evaluation)) in self.reservations.release_reads(ticket) {
+            self.committer.attempts.lock().end_reservation_wait(queued.id);
             self.released.insert((evaluation.meter.is_heavy(), ticket), (queued, evaluation));
         }
     }

@@ -7,16 +7,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
-use zograph_store::{QueueLimits, WorkPermit, WorkQueue};
+use zograph_store::{
+    Phase, QueueLimits, Refusal, WorkContext, WorkPermit, WorkQueue, wait_in_phase,
+};
 
 use crate::ThreadPools;
 
+tokio::task_local! {
+    /// The permit of the current read for a large answer, and when it was granted.
+    static LARGE_ANSWER_PERMIT: Arc<OnceCell<(WorkPermit, Instant)>>;
+}
+
 /// A read mostly waits for its head, so a thread needs about this many to be busy.
 const READS_PER_THREAD: usize = 192;
+/// The same for the reads whose answers may be large.
+const LARGE_READS_PER_THREAD: usize = 32;
 const MAX_LONG_POLL_COUNT: usize = 4096;
 const MAX_WAITING_COUNT: usize = 4096;
-/// A queue refuses reads while its oldest has waited this long, or four times that for large ones.
+/// A queue refuses reads while its oldest has waited this long, or four times that for large answers.
 const MAX_DELAY: Duration = Duration::from_millis(250);
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -32,6 +42,8 @@ pub(crate) struct ReadQueues {
     pub(crate) normal: WorkQueue,
     pub(crate) large: WorkQueue,
     pub(crate) long_polls: WorkQueue,
+    /// The reads of `large` whose answers have turned out to be large.
+    large_answers: WorkQueue,
     pools: ThreadPools,
     contention: Mutex<Contention>,
 }
@@ -58,7 +70,8 @@ impl ReadQueues {
         let now = Instant::now();
         Arc::new(Self {
             normal: create_queue(pools.thread_count * READS_PER_THREAD, MAX_DELAY),
-            large: create_queue(pools.thread_count, MAX_DELAY * 4),
+            large: create_queue(pools.thread_count * LARGE_READS_PER_THREAD, MAX_DELAY),
+            large_answers: create_queue(pools.thread_count, MAX_DELAY * 4),
             long_polls: create_queue(MAX_LONG_POLL_COUNT, MAX_DELAY),
             pools,
             contention: Mutex::new(Contention {
@@ -110,9 +123,30 @@ impl ReadQueues {
         self.normal.set_capacity((full_capacity as f64 * share).ceil() as usize);
     }
 
-    /// Releases the `permit` of a large read that has taken `duration`. One such read fills a thread,
+    /// Runs a `read` that calls [`admit_large_answer`](Self::admit_large_answer) if its answer becomes large.
+    pub(crate) async fn run_large_read<T>(self: Arc<Self>, read: impl Future<Output = T>) -> T {
+        let permit = Arc::new(OnceCell::new());
+        let output = LARGE_ANSWER_PERMIT.scope(permit.clone(), read).await;
+        if let Some((permit, start)) = Arc::into_inner(permit).and_then(OnceCell::into_inner) {
+            self.release_large_permit(permit, start.elapsed());
+        }
+        output
+    }
+
+    /// Waits for the permit of the current large read. Outside one it returns at once.
+    pub(crate) async fn admit_large_answer(&self) -> Result<(), Refusal> {
+        let Ok(permit) = LARGE_ANSWER_PERMIT.try_with(Arc::clone) else { return Ok(()) };
+        let acquire_permit = async || {
+            let work = WorkContext::get_current();
+            let acquisition = Box::pin(self.large_answers.acquire(&work, 1));
+            wait_in_phase(Phase::Queue, acquisition).await.map(|permit| (permit, Instant::now()))
+        };
+        permit.get_or_try_init(acquire_permit).await.map(drop)
+    }
+
+    /// Releases the `permit` of a large answer that has taken `duration`. One such read fills a thread,
     /// so a reduced bound means a pause before the next.
-    pub(crate) fn release_large_permit(&self, permit: WorkPermit, duration: Duration) {
+    fn release_large_permit(&self, permit: WorkPermit, duration: Duration) {
         let share = self.contention.lock().share;
         let pause = duration.min(MAX_DELAY).mul_f64(1.0 / share - 1.0);
         let release = async move {

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::time::Instant;
 use zograph_store::{Phase, Priority, RequestTimer, WorkContext};
 
 use super::demand::MIN_BUSY_COUNT;
@@ -128,8 +127,7 @@ impl ReadRouter {
         if request.class == ReadClass::Normal && queue.count_waiting() > 0 {
             self.record_saturation(request.replica_count.into());
         }
-        let permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
-        let start = Instant::now();
+        let _permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
         self.begin_read();
         let (router, own_timer, min_sequence) = (self.clone(), timer.clone(), request.min_sequence);
         let task = Box::pin(work.run(async move {
@@ -141,12 +139,12 @@ impl ReadRouter {
         }));
         let result = match request.class {
             // A page of rows that are in memory is built without a pause.
-            ReadClass::Large => context.pools.evaluations.spawn(task).await,
+            ReadClass::Large => {
+                let task = context.read_queues.clone().run_large_read(task);
+                context.pools.evaluations.spawn(task).await
+            }
             _ => context.pools.reads.spawn(self.clone().run_short_read(task, timer.clone())).await,
         };
-        if request.class == ReadClass::Large {
-            context.read_queues.release_large_permit(permit, start.elapsed());
-        }
         self.record_load(timer.read_times().get_duration(Phase::Evaluation), request.replica_count);
         if !result.as_ref().is_err_and(|error| error.code.is_fault()) {
             self.scope.increment_counter(Counter::FollowerReads);

@@ -1,6 +1,7 @@
 //! Limits the reads of one sender while they queue in the network, which commits need too. A replica
 //! cannot see that queue. It makes no request.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,6 +16,11 @@ const DECREASE_FACTOR: f64 = 0.8;
 const ACCELERATION: f64 = 0.0015;
 /// A sender with fewer reads is not the cause of a queue.
 const MIN_READS_PER_S: f64 = 20.0;
+/// A delay that stays constant this long at `MIN_READS_PER_S` is a longer route, not a queue.
+const ROUTE_CHANGE_DURATION: Duration = Duration::from_secs(2);
+const MIN_IDLE_PERIOD_COUNT: u64 = 10;
+/// Bounds the routes that are kept of replicas that have exited.
+const MAX_ROUTE_COUNT: usize = 256;
 /// A read that has waited this long is refused.
 const MAX_WAIT: Duration = Duration::from_millis(250);
 
@@ -23,13 +29,26 @@ pub(super) struct Pacer {
     pub(super) limit: Mutex<RateLimit>,
 }
 
+struct Route {
+    /// How much longer than the shortest route it takes without a queue.
+    extra_time: Duration,
+    /// The same for its last answer, with any queue.
+    last_excess: Duration,
+}
+
 #[derive(Default)]
 pub(super) struct RateLimit {
     /// `None` while there is no limit.
     reads_per_s: Option<f64>,
     next_send: Option<Instant>,
-    /// The part of the transit time that is no queueing.
+    /// The transit time of the shortest route without a queue.
     min_transit_time: Option<Duration>,
+    /// By the process ID of the replica.
+    routes: BTreeMap<u64, Route>,
+    /// The consecutive periods that have ended without a queue or a limit.
+    idle_period_count: u64,
+    /// Since when the network has seemed congested at `MIN_READS_PER_S`, and the queue delay then.
+    min_rate_start: Option<(Instant, Duration)>,
     /// Of the last two answers.
     queue_delays: [Duration; 2],
     period_start: Option<Instant>,
@@ -86,11 +105,28 @@ impl RateLimit {
         if is_recent { self.queue_delays[0].min(self.queue_delays[1]) } else { Duration::ZERO }
     }
 
-    /// Records a round trip, without the time that the replica has reported.
-    pub(super) fn record_answer(&mut self, transit_time: Duration) {
+    /// Returns the part of `transit_time` that the answer of the replica `process_id` has queued for.
+    fn measure_queue_delay(&mut self, process_id: u64, transit_time: Duration) -> Duration {
+        if self.routes.len() > MAX_ROUTE_COUNT {
+            self.routes.clear();
+        }
         let min_transit_time = self.min_transit_time.unwrap_or(Duration::MAX).min(transit_time);
         self.min_transit_time = Some(min_transit_time);
-        self.queue_delays = [transit_time - min_transit_time, self.queue_delays[0]];
+        let excess = transit_time - min_transit_time;
+        // Only on an idle network does a replica's first answer show the length of its route.
+        let is_idle = self.idle_period_count >= MIN_IDLE_PERIOD_COUNT
+            && self.queue_delays[0] <= MAX_QUEUE_DELAY;
+        let extra_time = if is_idle { excess } else { Duration::ZERO };
+        let route =
+            self.routes.entry(process_id).or_insert(Route { extra_time, last_excess: excess });
+        *route = Route { extra_time: route.extra_time.min(excess), last_excess: excess };
+        excess - route.extra_time
+    }
+
+    /// Records a round trip to the replica `process_id`, without the time that it has reported.
+    pub(super) fn record_answer(&mut self, process_id: u64, transit_time: Duration) {
+        self.queue_delays =
+            [self.measure_queue_delay(process_id, transit_time), self.queue_delays[0]];
         self.delayed_count += u32::from(self.queue_delays[0] > MAX_QUEUE_DELAY);
         self.answer_count += 1;
         let elapsed = self.period_start.get_or_insert_with(Instant::now).elapsed();
@@ -124,5 +160,25 @@ impl RateLimit {
             let is_in_use = |limit: &f64| *limit < offered_per_s * 2.0;
             self.reads_per_s.map(|limit| limit * factor).filter(is_in_use)
         };
+        let is_idle = self.reads_per_s.is_none() && delayed_count * 2 <= answer_count;
+        self.idle_period_count = if is_idle { self.idle_period_count + 1 } else { 0 };
+        self.detect_route_change(is_congested, queue_delay);
+    }
+
+    /// Ends the limit and lengthens the routes if `queue_delay` does not fall at the lowest rate.
+    fn detect_route_change(&mut self, is_congested: bool, queue_delay: Duration) {
+        let is_at_min_rate =
+            is_congested && self.reads_per_s.is_some_and(|rate| rate <= MIN_READS_PER_S);
+        let is_constant = |(_, first_delay): &(Instant, Duration)| {
+            first_delay.abs_diff(queue_delay) <= MAX_QUEUE_DELAY.max(*first_delay / 2)
+        };
+        self.min_rate_start = is_at_min_rate.then(|| {
+            self.min_rate_start.filter(is_constant).unwrap_or((Instant::now(), queue_delay))
+        });
+        if self.min_rate_start.is_some_and(|(start, _)| start.elapsed() >= ROUTE_CHANGE_DURATION) {
+            self.routes.values_mut().for_each(|route| route.extra_time = route.last_excess);
+            (self.reads_per_s, self.min_rate_start) = (None, None);
+            self.previous_queue_delay = Duration::ZERO;
+        }
     }
 }

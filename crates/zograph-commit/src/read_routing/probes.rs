@@ -8,7 +8,7 @@ use zograph_cluster::{Peer, Priority, WorkContext};
 
 use super::ReadRouter;
 use super::messages::{BranchAddress, ProbeReplica};
-use crate::context::Health;
+use crate::context::{BranchScope, Health};
 use crate::{ErrorCode, TransportError};
 
 /// A sender probes the replica of an unanswered read this often.
@@ -25,16 +25,52 @@ pub(super) fn classify_failure(error: Option<TransportError>) -> Health {
     }
 }
 
+impl BranchScope {
+    fn get_branch_address(&self) -> BranchAddress {
+        let database_id = self.context.identity.get_database_id();
+        BranchAddress { database_id, name: self.name().to_string() }
+    }
+
+    /// The timeout of a probe on a network without a queue.
+    pub(crate) fn get_min_probe_timeout(&self) -> Duration {
+        (PROBE_INTERVAL * 2).max(self.store().get_median_get_latency() * 4)
+    }
+
+    /// Asks `peer` in the background whether it reaches the store, unless a probe has ended within `max_age`.
+    pub(crate) fn start_replica_probe(
+        &self,
+        peer: &Arc<Peer>,
+        max_age: Duration,
+        probe_timeout: Duration,
+    ) {
+        let context = &self.context;
+        if peer.is_local()
+            || !context.replica_health.lock().begin_probe(&context.cluster, peer, max_age)
+        {
+            return;
+        }
+        let (context, peer, branch) = (context.clone(), peer.clone(), self.get_branch_address());
+        let work = WorkContext::new(Priority::Read, probe_timeout * 10);
+        let probe = async move {
+            let health = match context.cluster.call::<ProbeReplica>(&peer, work, &branch).await {
+                Ok(Some(true)) => Health::Healthy,
+                Ok(Some(false)) => Health::Suspected,
+                result => classify_failure(result.err()),
+            };
+            context.replica_health.lock().end_probe(&peer, health);
+        };
+        self.runtime().spawn(probe).detach();
+    }
+}
+
 impl ReadRouter {
     pub(super) fn get_branch_address(&self) -> BranchAddress {
-        let database_id = self.scope.context.identity.get_database_id();
-        BranchAddress { database_id, name: self.scope.name().to_string() }
+        self.scope.get_branch_address()
     }
 
     /// A replica is suspected while its probe is older.
     pub(super) fn get_probe_timeout(&self) -> Duration {
-        (PROBE_INTERVAL * 2).max(self.scope.store().get_median_get_latency() * 4)
-            + self.get_congestion_allowance()
+        self.scope.get_min_probe_timeout() + self.get_congestion_allowance()
     }
 
     /// While all answers are late, the cause is a queue, which probes and second tries would lengthen.
@@ -51,23 +87,18 @@ impl ReadRouter {
 
     /// Probes `peer` in the background, unless a probe has ended within `max_age`.
     pub(super) fn start_probe(&self, peer: &Arc<Peer>, max_age: Duration) {
-        let context = &self.scope.context;
-        if peer.is_local()
-            || !context.replica_health.lock().begin_probe(&context.cluster, peer, max_age)
-        {
-            return;
-        }
-        let (context, peer, branch) = (context.clone(), peer.clone(), self.get_branch_address());
-        let work = WorkContext::new(Priority::Read, self.get_probe_timeout() * 10);
-        let probe = async move {
-            let health = match context.cluster.call::<ProbeReplica>(&peer, work, &branch).await {
-                Ok(Some(true)) => Health::Healthy,
-                Ok(Some(false)) => Health::Suspected,
-                result => classify_failure(result.err()),
-            };
-            context.replica_health.lock().end_probe(&peer, health);
+        self.scope.start_replica_probe(peer, max_age, self.get_probe_timeout());
+    }
+
+    /// Probes `peer`, whose read the store has denied, unless the store denies this process too.
+    pub(super) fn start_denial_check(self: &Arc<Self>, peer: Arc<Peer>) {
+        let router = self.clone();
+        let check = async move {
+            if router.heads.read_recent_head(PROBE_INTERVAL).await.is_ok() {
+                router.start_probe(&peer, Duration::ZERO);
+            }
         };
-        self.scope.runtime().spawn(probe).detach();
+        self.scope.runtime().spawn(check).detach();
     }
 
     /// Replaces the suspected replicas if they stay so while the store answers this process in time.
@@ -96,7 +127,9 @@ impl ReadRouter {
                 sleep(probe_timeout)
             );
             let has_alternative = !self.list_replicas().iter().all(|peer| is_suspected(peer));
-            if has_alternative || !matches!(read, Ok(Ok(_))) {
+            let is_store_responsive = read
+                .is_ok_and(|it| it.err().is_none_or(|error| error.code == ErrorCode::StoreDenied));
+            if has_alternative || !is_store_responsive {
                 return;
             }
             if index == CONFIRMATION_COUNT / 2 {

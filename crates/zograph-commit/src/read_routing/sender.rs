@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::Shared;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout};
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
-use zograph_store::record_follower_times;
+use zograph_store::{Task, record_follower_times};
 
 use super::demand::MIN_BUSY_COUNT;
 use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
@@ -48,6 +49,9 @@ pub(super) struct SenderState {
     idle_since: Option<Instant>,
     version: u64,
     loaded_process_ids: BTreeSet<u64>,
+    /// The last attempt to load the member list, and the time until which reads wait for the list.
+    list_load: Option<Shared<Task<()>>>,
+    list_deadline: Option<Instant>,
 }
 
 /// The state of one read.
@@ -72,10 +76,8 @@ impl ReadRouter {
         route: ReadRoute,
         encode_payload: impl FnOnce() -> Option<Bytes>,
     ) -> Result<Option<Bytes>> {
-        let cluster = &self.scope.context.cluster;
-        if !cluster.has_list() {
-            let load = async { Ok(cluster.load_list().await?) };
-            Box::pin(self.scope.limit_read_time(load)).await?;
+        if !self.scope.context.cluster.has_list() {
+            Box::pin(self.wait_for_member_list()).await;
         }
         if self.scope.rank_replicas().iter().all(|peer| peer.is_local()) {
             return Ok(None);
@@ -83,6 +85,22 @@ impl ReadRouter {
         self.heads.check_head_integrity()?;
         let Some(payload) = encode_payload() else { return Ok(None) };
         Box::pin(self.scope.limit_read_time(self.exchange_read(route, payload))).await
+    }
+
+    /// Loads the member list in the background. It is only a hint, so reads wait for it only during the
+    /// first `MAX_JOIN_WAIT`, and then run in this process until it arrives.
+    async fn wait_for_member_list(&self) {
+        let (deadline, load) = {
+            let mut sender = self.sender.lock();
+            let deadline = *sender.list_deadline.get_or_insert(Instant::now() + MAX_JOIN_WAIT);
+            sender.list_load.take_if(|load| load.clone().now_or_never().is_some());
+            let load = sender.list_load.get_or_insert_with(|| {
+                let cluster = self.scope.context.cluster.clone();
+                self.scope.runtime().spawn(async move { drop(cluster.load_list().await) }).shared()
+            });
+            (deadline, load.clone())
+        };
+        let _ = timeout_at(deadline, load).await;
     }
 
     pub(super) fn count_replicas(&self) -> usize {
@@ -187,6 +205,9 @@ impl ReadRouter {
             attempts.pending.retain(|it| !Arc::ptr_eq(it, &peer));
             match outcome {
                 Ok(ReadOutcome::Finished(Err(error))) if error.code.is_fault() => {
+                    if error.code == ErrorCode::StoreDenied {
+                        self.start_denial_check(peer.clone());
+                    }
                     attempts.record_fault(peer, error, self.count_replicas());
                 }
                 Ok(ReadOutcome::Finished(result)) => {
@@ -233,14 +254,17 @@ impl ReadRouter {
     }
 
     /// Ends a read that no replica has answered. After an `error`, only a quiet branch is loaded here,
-    /// because every sender may be in this state.
+    /// because every sender may be in this state. Damage and a denial may concern only the replica.
     fn abandon_read(&self, error: Option<Error>) -> Result<Option<Bytes>> {
         match error {
             Some(error) if error.code == ErrorCode::Throttled => {
                 self.scope.increment_counter(Counter::RefusedReads);
                 Err(error)
             }
-            Some(error) if error.code != ErrorCode::Damaged && self.count_replicas() > 1 => {
+            Some(error)
+                if !matches!(error.code, ErrorCode::Damaged | ErrorCode::StoreDenied)
+                    && self.count_replicas() > 1 =>
+            {
                 Err(error)
             }
             _ => {
@@ -250,7 +274,7 @@ impl ReadRouter {
         }
     }
 
-    pub(super) fn create_overload_error(&self) -> Error {
+    pub(crate) fn create_overload_error(&self) -> Error {
         let name = self.scope.name().as_str();
         Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
     }
@@ -371,7 +395,8 @@ impl ReadRouter {
             false => sender.loaded_process_ids.remove(&peer.member().process_id),
         };
         if matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES) {
-            self.pacer.limit.lock().record_answer(latency.saturating_sub(times.compute_total()));
+            let transit_time = latency.saturating_sub(times.compute_total());
+            self.pacer.limit.lock().record_answer(peer.member().process_id, transit_time);
         }
         outcome
     }

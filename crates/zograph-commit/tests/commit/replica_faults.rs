@@ -1,5 +1,4 @@
 //! Faults and delays of replicas that must not make a healthy server refuse requests.
-//! Each expected failure is a known issue of the README.
 
 use std::time::Duration;
 
@@ -56,132 +55,124 @@ async fn find_first_replica(cluster: &Cluster, sender: usize) -> Result<usize> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [StoreDenied, StoreDenied")]
-async fn a_healthy_server_answers_reads_while_the_store_denies_the_replicas() {
-    let test = async {
-        for (server_count, key_prefix) in [(2, ""), (2, "heads/"), (4, "")] {
-            let cluster =
-                Cluster::start(3, Profile::S3, server_count, true, NodeOptions::default()).await?;
-            (0..server_count)
-                .for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
-            cluster.join_members().await;
-            let read = async {
-                sleep(Duration::from_secs(4)).await;
-                let committer = (0..server_count).find(|&index| {
-                    cluster.get_node(index).get_statistics().get_count(Counter::Commits) > 100
-                });
-                let committer = committer.expect("no node is the committer");
-                for index in (0..server_count).filter(|&index| index != committer) {
-                    cluster.fail_gets(index, key_prefix, StoreError::denied("expired token"));
-                }
-                let errors =
-                    list_read_errors(&cluster, committer, ReadClass::Normal, (100, 20)).await;
-                assert_eq!(errors, []);
-
-                cluster.fail_gets(committer, "", StoreError::denied("expired token"));
-                let start = Instant::now();
-                let errors = list_read_errors(&cluster, committer, ReadClass::Normal, (1, 1)).await;
-                assert_eq!(errors, [ErrorCode::StoreDenied]);
-                assert!(start.elapsed() < Duration::from_secs(4), "{:?}", start.elapsed());
-            };
-            tokio::select! {
-                biased;
-                () = read => {}
-                _ = run_increments(&cluster, 0..server_count, 100.0, 6000, 100) => unreachable!(),
+async fn a_healthy_server_answers_reads_while_the_store_denies_the_replicas() -> Result<()> {
+    for (server_count, key_prefix) in [(2, ""), (2, "heads/"), (4, "")] {
+        let cluster =
+            Cluster::start(3, Profile::S3, server_count, true, NodeOptions::default()).await?;
+        (0..server_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
+        cluster.join_members().await;
+        let read = async {
+            sleep(Duration::from_secs(4)).await;
+            let committer = (0..server_count).find(|&index| {
+                cluster.get_node(index).get_statistics().get_count(Counter::Commits) > 100
+            });
+            let committer = committer.expect("no node is the committer");
+            for index in (0..server_count).filter(|&index| index != committer) {
+                cluster.fail_gets(index, key_prefix, StoreError::denied("expired token"));
             }
-        }
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
-}
+            let errors = list_read_errors(&cluster, committer, ReadClass::Normal, (100, 20)).await;
+            assert_eq!(errors, []);
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the store denied access: policy")]
-async fn a_server_that_cannot_get_the_member_list_reads_locally() {
-    let test = async {
-        for error in [StoreError::denied("policy"), StoreError::unavailable("injected 503")] {
-            let cluster = start_cluster(2).await?;
-            cluster.restart_without_address(2, NodeOptions::default());
-            cluster.fail_gets(2, "cluster/members", error);
-            for max_latency_ms in [2500, 200, 200] {
-                let start = Instant::now();
-                read_row(&cluster, 2, ReadClass::Normal).await?;
-                assert!(start.elapsed().as_millis() < max_latency_ms, "{:?}", start.elapsed());
-                sleep(Duration::from_secs(30)).await;
-            }
-
-            cluster.fail_gets(2, "unused/", StoreError::denied("policy"));
-            assert_eq!(list_read_errors(&cluster, 2, ReadClass::Normal, (30, 1)).await, []);
-            assert!(cluster.sum_counter(Counter::ForwardedReads) > 0);
-        }
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [Throttled")]
-async fn a_failover_to_a_farther_replica_throttles_no_read() {
-    let test = async {
-        const SENDER: usize = 2;
-        let cluster = start_cluster(SENDER).await?;
-        let near_replica = find_first_replica(&cluster, SENDER).await?;
-        cluster.delay_calls(1 - near_replica, Duration::from_millis(25));
-        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
-        cluster.get_node(near_replica).shut_down().await;
-        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [Throttled")]
-async fn reads_recover_after_the_route_to_their_replica_has_become_longer() {
-    let test = async {
-        const SENDER: usize = 1;
-        let cluster = start_cluster(SENDER).await?;
-        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
-        cluster.delay_calls(0, Duration::from_millis(25));
-        list_read_errors(&cluster, SENDER, ReadClass::Normal, (500, 100)).await;
-        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "left: [Throttled")]
-async fn reads_with_high_limits_and_small_answers_are_not_throttled() {
-    let test = async {
-        const SENDER: usize = 2;
-        let cluster = start_cluster(SENDER).await?;
-        assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Large, (2000, 400)).await, []);
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "later claims are slow")]
-async fn a_replica_without_a_route_to_the_store_delays_only_one_claim() {
-    let test = async {
-        const SENDER: usize = 3;
-        let cluster = start_cluster(SENDER).await?;
-        let replica = find_first_replica(&cluster, SENDER).await?;
-        cluster.disconnect(replica, true, false);
-        let (branch, mut latencies) = (cluster.get_main((replica + 1) % SENDER)?, Vec::new());
-        for index in 0..6 {
-            sleep(Duration::from_secs(20)).await;
+            cluster.fail_gets(committer, "", StoreError::denied("expired token"));
             let start = Instant::now();
-            branch.write(create_write(&format!("w{index}"), "add k0")).await?;
-            latencies.push(start.elapsed());
+            let errors = list_read_errors(&cluster, committer, ReadClass::Normal, (1, 1)).await;
+            assert_eq!(errors, [ErrorCode::StoreDenied]);
+            assert!(start.elapsed() < Duration::from_secs(4), "{:?}", start.elapsed());
+        };
+        tokio::select! {
+            biased;
+            () = read => {}
+            _ = run_increments(&cluster, 0..server_count, 100.0, 6000, 100) => unreachable!(),
         }
-        assert!(
-            latencies[1..].iter().all(|it| it.as_millis() < 700),
-            "later claims are slow: {latencies:?}"
-        );
-        Result::<()>::Ok(())
-    };
-    test.await.unwrap();
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_cannot_get_the_member_list_reads_locally() -> Result<()> {
+    for error in [StoreError::denied("policy"), StoreError::unavailable("injected 503")] {
+        let cluster = start_cluster(2).await?;
+        cluster.restart_without_address(2, NodeOptions::default());
+        cluster.fail_gets(2, "cluster/members", error);
+        for max_latency_ms in [2500, 200, 200] {
+            let start = Instant::now();
+            read_row(&cluster, 2, ReadClass::Normal).await?;
+            assert!(start.elapsed().as_millis() < max_latency_ms, "{:?}", start.elapsed());
+            sleep(Duration::from_secs(30)).await;
+        }
+
+        cluster.fail_gets(2, "unused/", StoreError::denied("policy"));
+        assert_eq!(list_read_errors(&cluster, 2, ReadClass::Normal, (30, 1)).await, []);
+        assert!(cluster.sum_counter(Counter::ForwardedReads) > 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_to_a_farther_replica_throttles_no_read() -> Result<()> {
+    const SENDER: usize = 2;
+    let cluster = start_cluster(SENDER).await?;
+    let near_replica = find_first_replica(&cluster, SENDER).await?;
+    cluster.delay_calls(1 - near_replica, Duration::from_millis(25));
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
+    cluster.get_node(near_replica).shut_down().await;
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_recover_after_the_route_to_their_replica_has_become_longer() -> Result<()> {
+    const SENDER: usize = 1;
+    let cluster = start_cluster(SENDER).await?;
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (300, 100)).await, []);
+    cluster.delay_calls(0, Duration::from_millis(25));
+    list_read_errors(&cluster, SENDER, ReadClass::Normal, (500, 100)).await;
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 100)).await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_with_high_limits_and_small_answers_are_not_throttled() -> Result<()> {
+    const SENDER: usize = 2;
+    let cluster = start_cluster(SENDER).await?;
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Large, (2000, 400)).await.len(), 0);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_without_a_route_to_the_store_delays_only_one_claim() -> Result<()> {
+    const SENDER: usize = 3;
+    let cluster = start_cluster(SENDER).await?;
+    let replica = find_first_replica(&cluster, SENDER).await?;
+    cluster.disconnect(replica, true, false);
+    let (branch, mut latencies) = (cluster.get_main((replica + 1) % SENDER)?, Vec::new());
+    for index in 0..6 {
+        sleep(Duration::from_secs(20)).await;
+        let start = Instant::now();
+        branch.write(create_write(&format!("w{index}"), "add k0")).await?;
+        latencies.push(start.elapsed());
+    }
+    assert!(latencies[1..].iter().all(|it| it.as_millis() < 700), "{latencies:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_builds_one_large_answer_for_each_thread_and_throttles_the_excess() -> Result<()>
+{
+    const SENDER: usize = 1;
+    let options = NodeOptions::default();
+    let cluster = Cluster::start(3, Profile::S3, SENDER + 1, true, options.clone()).await?;
+    cluster.restart_without_address(SENDER, options);
+    cluster.get_node(0).set_read_handler(|node, _| {
+        Box::pin(async move {
+            node.get_branch(zograph_commit::MAIN_BRANCH)?.admit_large_answer().await?;
+            sleep(Duration::from_millis(100)).await;
+            Ok(Bytes::new())
+        })
+    });
+    cluster.join_members().await;
+    let errors = list_read_errors(&cluster, SENDER, ReadClass::Large, (400, 40)).await;
+    assert!((250..=310).contains(&errors.len()), "{} reads failed", errors.len());
+    assert!(errors.iter().all(|code| *code == ErrorCode::Throttled), "{errors:?}");
+    Ok(())
 }

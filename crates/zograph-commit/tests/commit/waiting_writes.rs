@@ -25,27 +25,22 @@ async fn resend_write(branches: &[Branch], index: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "code: Throttled")]
-async fn resent_writes_that_wait_for_a_lease_do_not_throttle_other_writes() {
-    let test = async {
-        let cluster =
-            Cluster::start(5, Profile::S3, SERVER_COUNT, true, NodeOptions::default()).await?;
-        let branches =
-            (0..SERVER_COUNT).map(|it| cluster.get_main(it)).collect::<Result<Vec<_>>>()?;
-        let hold_lease = async {
-            for _ in 0..5 {
-                branches[0].write(create_write("job", "stale s")).await.unwrap_err();
-                sleep(Duration::from_secs(1)).await;
-            }
-        };
-        let ((), _, commits) = tokio::join!(
-            biased;
-            hold_lease,
-            join_all((0..500).map(|index| resend_write(&branches, index))),
-            run_increments(&cluster, 0..SERVER_COUNT, 40.0, 320, 100),
-        );
-        assert_eq!(commits?.len(), 320);
-        Result::<()>::Ok(())
+async fn resent_writes_that_wait_for_a_lease_do_not_throttle_other_writes() -> Result<()> {
+    let cluster =
+        Cluster::start(5, Profile::S3, SERVER_COUNT, true, NodeOptions::default()).await?;
+    let branches = (0..SERVER_COUNT).map(|it| cluster.get_main(it)).collect::<Result<Vec<_>>>()?;
+    let hold_lease = async {
+        for _ in 0..5 {
+            branches[0].write(create_write("job", "stale s")).await.unwrap_err();
+            sleep(Duration::from_secs(1)).await;
+        }
     };
-    test.await.unwrap();
+    let ((), _, commits) = tokio::join!(
+        biased;
+        hold_lease,
+        join_all((0..500).map(|index| resend_write(&branches, index))),
+        run_increments(&cluster, 0..SERVER_COUNT, 40.0, 320, 100),
+    );
+    assert_eq!(commits?.len(), 320);
+    Ok(())
 }

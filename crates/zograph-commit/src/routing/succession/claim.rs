@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use tokio::time::{Instant, sleep, timeout};
+use zograph_cluster::Peer;
 use zograph_store::boxed_future;
 
 use super::Router;
 use super::rule::STALL_TIMEOUT;
 use crate::committer::Committer;
+use crate::context::Health;
 use crate::format::{Head, Role, StoredHead};
 use crate::peer::{BASE_TIMEOUT, HEARTBEAT_INTERVAL, PeerRequest, PeerResponse};
 use crate::{Lane, Result};
@@ -72,13 +74,33 @@ impl Router {
             }
             let (bytes, etag) = (stored.bytes.clone(), stored.etag.clone());
             let claim = timeout(STALL_TIMEOUT, call(PeerRequest::ClaimRole { bytes, etag }));
-            if let Ok(Ok(PeerResponse::Head(Some((bytes, etag))))) = claim.await {
-                // Damage reaches the waiters through the head tracker.
-                let _ = self.heads.observe_head_object(bytes, etag, 0);
-                break;
+            match claim.await {
+                Ok(Ok(PeerResponse::Head(Some((bytes, etag))))) => {
+                    // Damage reaches the waiters through the head tracker.
+                    let _ = self.heads.observe_head_object(bytes, etag, 0);
+                    break;
+                }
+                Ok(_) => {}
+                Err(_) => {
+                    cluster.find_peer(&address).iter().for_each(|it| self.probe_store_access(it))
+                }
             }
         }
         *offered_sequence = head.sequence;
+    }
+
+    fn probe_store_access(&self, replica: &Arc<Peer>) {
+        self.scope.start_replica_probe(replica, BASE_TIMEOUT, self.scope.get_min_probe_timeout());
+    }
+
+    /// Whether `replica` has passed its last probe, if any. If not, it is probed again for the next offer.
+    fn check_store_access(&self, replica: &Arc<Peer>) -> bool {
+        let probe_timeout = self.scope.get_min_probe_timeout();
+        let health = self.scope.context.replica_health.lock().get_health(replica, probe_timeout);
+        if health != Health::Healthy {
+            self.probe_store_access(replica);
+        }
+        health == Health::Healthy
     }
 
     /// Asks another replica to take over whenever `committer` cannot store its checkpoint, since the
@@ -125,6 +147,7 @@ impl Router {
         let replicas = self.scope.list_responsive_replicas(MAX_CANDIDATE_COUNT);
         let is_committer = |address: &String| matches!(&head.role, Role::Held { address: Some(it), .. } if it == address);
         let replicas = (replicas.iter().take_while(|replica| !replica.is_local()))
+            .filter(|replica| self.check_store_access(replica))
             .map(|replica| &replica.member().address)
             .filter(|address| {
                 !is_committer(address) && predecessors.iter().all(|it| it.0 != **address)

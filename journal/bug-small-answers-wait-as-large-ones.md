@@ -1,0 +1,16 @@
+# Reads with high limits and small answers were throttled on idle servers
+
+**Found by** a model tester of load and faults.
+
+**How it showed.** Six idle servers answered about 180 reads a second that had five `edges` lookups of one row each, and refused the rest.
+
+**Cause.** A read whose limits allowed over 4,000 rows held the only permit of a thread from its arrival, also while it waited for the store.
+
+**Fix.** A replica runs 32 such reads for each thread. One takes the permit only when its answer exceeds 256 KiB.
+
+**Rejected.** Taking the permit once the snapshot is resolved would still hold it during cold reads. Taking it for each poll would suspend reads that hold
+the lock of the branch's state.
+
+**Cost.** A large read that is refused has built 256 KiB of its answer.
+
+**Tests.** `reads_with_high_limits_and_small_answers_are_not_throttled`, `a_replica_builds_one_large_answer_for_each_thread_and_throttles_the_excess`.

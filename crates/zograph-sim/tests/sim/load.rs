@@ -1,34 +1,56 @@
 //! The load scenarios and their controls. Each expected failure is a known issue of the README.
 
+use std::num::NonZero;
+use std::ops::Range;
+use std::sync::LazyLock;
+use std::thread::{available_parallelism, scope};
+
+use futures::executor::block_on;
+use tokio::sync::Semaphore;
 use zograph_sim::load::ScenarioName::{self, *};
 
 /// A change of the schedule acts as a new seed, and some known issues show on one seed in eight.
 const MAX_SEED_COUNT: u64 = 40;
+const SEED_BATCH_SIZE: u64 = 8;
 
 const COMMIT_LIMITS: &str = "of Commit in";
 const LOOKUP_LIMITS: &str = "of Lookup in";
 
-/// Fails for a wrong answer or a lost commit, and otherwise returns the missed limits.
-fn list_missed_limits(name: ScenarioName, is_control: bool, seed: u64) -> Vec<String> {
-    let report = name.create_scenario(is_control, None).run_seed(seed);
-    println!("seed {seed}:\n{}", report.timeline);
-    assert_eq!(report.report.violations, [""; 0], "seed {seed}");
-    assert_ne!(report.met_limits.len() + report.missed_limits.len(), 0, "seed {seed}");
-    report.missed_limits.iter().map(|limit| format!("seed {seed}: {limit}")).collect()
+/// Bounds the concurrent runs of all tests together, because each takes a core and up to 1 GiB.
+static RUN_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, NonZero::get)));
+
+/// Runs `seeds` in parallel. Fails for a wrong answer or a lost commit, and otherwise returns the missed limits.
+fn list_missed_limits(name: ScenarioName, is_control: bool, seeds: Range<u64>) -> Vec<String> {
+    let run_seed = |seed| {
+        let _permit = block_on(RUN_PERMITS.acquire()).unwrap();
+        (seed, name.create_scenario(is_control, None).run_seed(seed))
+    };
+    let reports = scope(|scope| {
+        let threads = Vec::from_iter(seeds.map(|seed| scope.spawn(move || run_seed(seed))));
+        Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap()))
+    });
+    let mut missed_limits = Vec::new();
+    for (seed, report) in reports {
+        println!("seed {seed}:\n{}", report.timeline);
+        assert_eq!(report.report.violations, [""; 0], "seed {seed}");
+        assert_ne!(report.met_limits.len() + report.missed_limits.len(), 0, "seed {seed}");
+        missed_limits.extend(report.missed_limits.iter().map(|it| format!("seed {seed}: {it}")));
+    }
+    missed_limits
 }
 
 fn check_scenario(name: ScenarioName) {
-    assert_eq!(list_missed_limits(name, false, 0), [""; 0]);
+    assert_eq!(list_missed_limits(name, false, 0..1), [""; 0]);
 }
 
-/// For a scenario that misses a limit with only some seeds.
+/// For a scenario that has missed a limit with only some seeds.
 fn check_eight_seeds(name: ScenarioName) {
-    let missed_limits = (0..8).flat_map(|seed| list_missed_limits(name, false, seed));
-    assert_eq!(Vec::from_iter(missed_limits), [""; 0]);
+    assert_eq!(list_missed_limits(name, false, 0..8), [""; 0]);
 }
 
 fn check_control(name: ScenarioName) {
-    assert_eq!(list_missed_limits(name, true, 0), [""; 0]);
+    assert_eq!(list_missed_limits(name, true, 0..1), [""; 0]);
 }
 
 /// Runs `min_seed_count` seeds, and further ones until one misses a limit. It panics with the message of
@@ -39,11 +61,10 @@ fn check_known_issue(
     min_seed_count: u64,
     known_limits: &[&str],
 ) {
-    let mut missed_limits = Vec::new();
-    for seed in 0..MAX_SEED_COUNT {
-        if seed < min_seed_count || missed_limits.is_empty() {
-            missed_limits.extend(list_missed_limits(name, is_control, seed));
-        }
+    let (mut missed_limits, mut seeds) = (Vec::new(), 0..min_seed_count);
+    while missed_limits.is_empty() && !seeds.is_empty() {
+        missed_limits = list_missed_limits(name, is_control, seeds.clone());
+        seeds = seeds.end..MAX_SEED_COUNT.min(seeds.end + SEED_BATCH_SIZE);
     }
     let (known, unknown): (Vec<_>, Vec<_>) = (missed_limits.into_iter())
         .partition(|limit| known_limits.iter().any(|pattern| limit.contains(pattern)));

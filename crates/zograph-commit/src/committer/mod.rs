@@ -381,6 +381,7 @@ impl Committer {
             timeout_ms: u16::MAX,
             request: Arc::new(request),
         };
+        self.yield_to_successor().await;
         match self.submit(attempt).await.map_or(Reply::NotCommitter, |((reply, _), _)| reply) {
             Reply::Decided(outcome) => outcome,
             Reply::Declined(error) | Reply::NeedsNewPlan(error) => Err(error),

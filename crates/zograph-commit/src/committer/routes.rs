@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::Committer;
-use crate::peer::BASE_TIMEOUT;
+use crate::peer::{BASE_TIMEOUT, HEARTBEAT_INTERVAL};
 
 /// A branch counts as contended for this long after a request from another process.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
@@ -27,6 +27,7 @@ const MIN_EXPECTED_COUNT: f64 = 16.0;
 struct HeartbeatCall {
     time: Instant,
     commits_per_s: u32,
+    /// The requests since the next call was due. Earlier ones may precede a partition.
     request_count: u32,
 }
 
@@ -94,11 +95,14 @@ impl Committer {
         let is_cut_off = |added_count| {
             let mut routes = self.routes.lock();
             let Some(call) = &mut routes.heartbeat_call else { return false };
-            call.request_count = call.request_count.saturating_add(added_count);
             let silence = call.time.elapsed();
-            let expected_count = silence.as_secs_f64() * f64::from(call.commits_per_s);
+            let Some(delay) = silence.checked_sub(HEARTBEAT_INTERVAL) else { return false };
+            call.request_count = call.request_count.saturating_add(added_count);
+            let estimate_count =
+                |time: Duration| time.as_secs_f64() * f64::from(call.commits_per_s);
             (BASE_TIMEOUT / 2..BASE_TIMEOUT * 3).contains(&silence)
-                && expected_count >= MIN_EXPECTED_COUNT.max(f64::from(call.request_count) * 4.0)
+                && estimate_count(silence) >= MIN_EXPECTED_COUNT
+                && estimate_count(delay) >= f64::from(call.request_count) * 4.0
         };
         let mut added_count = 1;
         while is_cut_off(std::mem::take(&mut added_count)) {

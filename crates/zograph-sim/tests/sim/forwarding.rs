@@ -152,37 +152,26 @@ fn the_standby_alone_replaces_a_failed_committer_in_time() {
 
 /// The committer's own clients keep its head advancing, against which the standby's swap would lose.
 #[test]
-#[should_panic(expected = "one takeover is late")]
 fn the_standby_replaces_a_committer_that_only_its_own_clients_reach() {
-    let (miss_sender, miss_receiver) = std::sync::mpsc::channel();
-    run_scenario(6, create_options(SERVER_COUNT), move |session| {
-        let miss_sender = miss_sender.clone();
-        async move {
-            let [committer, standby, _] = start_followers(&session).await;
-            let healthy = Vec::from_iter((0..SERVER_COUNT).filter(|index| *index != committer));
-            let fault = async {
-                sleep(session.random().sample_duration(2200..=2400)).await;
-                inject_fault(&session, committer, Fault::Partition).await;
-            };
-            let own_clients = [committer];
-            let (samples, own_samples, ()) = futures::join!(
-                offer_load(&session, &healthy, Duration::from_millis(2), 2600),
-                offer_load(&session, &own_clients, Duration::from_millis(20), 160),
-                fault
-            );
-            let latencies = [samples, own_samples].map(|samples| get_max_latency(&samples));
-            println!("Partition with own clients: {latencies:?}");
-            let is_standby = session.cluster.find_committer(MAIN_BRANCH) == Some(standby);
-            if latencies[0] >= Duration::from_millis(750) || !is_standby {
-                miss_sender.send(latencies[0]).unwrap();
-            }
-            session.cluster.network.heal();
-        }
+    run_scenario(6, create_options(SERVER_COUNT), move |session| async move {
+        let [committer, standby, _] = start_followers(&session).await;
+        let healthy = Vec::from_iter((0..SERVER_COUNT).filter(|index| *index != committer));
+        let fault = async {
+            sleep(session.random().sample_duration(2200..=2400)).await;
+            inject_fault(&session, committer, Fault::Partition).await;
+        };
+        let own_clients = [committer];
+        let (samples, own_samples, ()) = futures::join!(
+            offer_load(&session, &healthy, Duration::from_millis(2), 2600),
+            offer_load(&session, &own_clients, Duration::from_millis(20), 160),
+            fault
+        );
+        let latencies = [samples, own_samples].map(|samples| get_max_latency(&samples));
+        println!("Partition with own clients: {latencies:?}");
+        assert!(latencies[0] < Duration::from_millis(750), "{latencies:?}");
+        assert_eq!(session.cluster.find_committer(MAIN_BRANCH), Some(standby));
+        session.cluster.network.heal();
     });
-    // Every seed has been checked for safety. Only the known miss has the expected message.
-    let misses = Vec::from_iter(miss_receiver.try_iter());
-    assert!(misses.len() <= 1 && misses.iter().all(|it| it.as_secs() < 2), "{misses:?}");
-    assert!(misses.is_empty(), "one takeover is late: {misses:?}");
 }
 
 #[test]

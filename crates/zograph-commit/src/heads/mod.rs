@@ -6,7 +6,7 @@ mod integrity;
 mod recovery;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -42,6 +42,8 @@ pub(crate) struct HeadTracker {
     latest: Observable<Option<Arc<StoredHead>>>,
     /// The epoch and sequence of the newest head that a get has returned, rather than a peer.
     fetched: Observable<(Epoch, u64)>,
+    /// Whether the store has refused the last get of the head with a permanent error.
+    is_denied: AtomicBool,
     store_reads: Coalescer,
     polls: Coalescer,
     marker_put: OnceCell<()>,
@@ -61,6 +63,7 @@ impl HeadTracker {
             guard,
             latest,
             fetched: Observable::default(),
+            is_denied: AtomicBool::new(false),
             store_reads,
             polls,
             marker_put,
@@ -336,6 +339,9 @@ impl HeadTracker {
         let pending = self.scope.context.identity.copy_status.get_pending_objects();
         let get = if is_hedged { store.get(key) } else { store.get_once(key) };
         let object = WorkContext::from(Priority::Control).run(get).await;
+        let is_denied =
+            matches!(object, Err(StoreError::Denied { .. } | StoreError::Configuration { .. }));
+        self.is_denied.store(is_denied, Relaxed);
         match object {
             Ok(object) => Ok(pending.resolve_object(key, Some(object))),
             Err(StoreError::NotFound { .. }) => Ok(pending.resolve_object(key, None)),
@@ -352,6 +358,11 @@ impl HeadTracker {
         self.check_head_integrity()?;
         let put = || register_branch(self.scope.store(), self.scope.name(), stored.database_id);
         Box::pin(self.marker_put.get_or_try_init(put)).await.copied()
+    }
+
+    /// Whether the last get of the head has failed with `store_denied`.
+    pub(crate) fn is_denied(&self) -> bool {
+        self.is_denied.load(Relaxed)
     }
 
     pub(crate) fn has_advanced(&self, sequence: u64) -> bool {

@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::{PeerClient, PeerRequest, PeerResponse};
 use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::{Coalescer, POLL_INTERVAL};
-use crate::{Lane, Result};
+use crate::identity::MIN_COPY_TIME;
+use crate::{Error, Lane, Result};
 
 /// The background check continues without the committer's head after this time.
 const PEER_HEAD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,6 +43,17 @@ pub(super) struct StoreCheck {
     /// From when the next read is checked in this process's store.
     next_own_read_at: Mutex<Option<Instant>>,
     witness_failed_at: Mutex<Option<Instant>>,
+    confirmations: Mutex<Confirmations>,
+    /// The last error of `wait_for_second_store`. Its lock lets concurrent writes share one check.
+    last_denial: tokio::sync::Mutex<Option<(Instant, Error)>>,
+}
+
+/// The recent results of the checks that writes need.
+#[derive(Clone, Copy, Default)]
+struct Confirmations {
+    passed_at: Option<Instant>,
+    /// When the first check since `passed_at` began.
+    pending_since: Option<Instant>,
 }
 
 impl PeerClient {
@@ -92,14 +104,57 @@ impl PeerClient {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
         let list_witnesses = || witness.into_iter().chain(self.list_witnesses(address)).collect();
         self.heads.guard.record_reported_sequence(sequence);
+        self.store_check.confirmations.lock().pending_since.get_or_insert_with(Instant::now);
         tokio::select! {
             biased;
             () = self.heads.wait_for_fetched_head(head.epoch, sequence) => {
                 *self.store_check.unanswered_since.lock() = None;
-                self.check_common_store()
+                self.check_common_store()?
             }
-            result = self.check_second_store(Some(head), sequence, list_witnesses) => result.map(drop),
+            result = self.check_second_store(Some(head), sequence, list_witnesses) => {
+                result?;
+            }
         }
+        self.record_confirmation();
+        Ok(())
+    }
+
+    fn record_confirmation(&self) {
+        *self.store_check.confirmations.lock() =
+            Confirmations { passed_at: Some(Instant::now()), pending_since: None };
+    }
+
+    /// Whether [`confirm_reply`](Self::confirm_reply) would probably get no answer.
+    pub(crate) fn is_second_store_failing(&self) -> bool {
+        let Confirmations { passed_at, pending_since } = *self.store_check.confirmations.lock();
+        pending_since.is_some_and(|time| time.elapsed() >= WITNESS_DELAY)
+            || self.heads.is_denied()
+                && passed_at.is_none_or(|time| time.elapsed() >= MIN_COPY_TIME)
+    }
+
+    /// Returns once this process or a witness can read the head, so that a reply of the committer of
+    /// `head` can be confirmed. A write that left earlier could commit and end in `outcome_unknown`.
+    /// Fails if the store denies this process and no witness answers.
+    pub(crate) async fn wait_for_second_store(&self, head: &Head) -> Result<()> {
+        let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
+        let mut last_denial = self.store_check.last_denial.lock().await;
+        if !self.is_second_store_failing() {
+            return Ok(());
+        }
+        if let Some((_, error)) = last_denial.as_ref().filter(|it| it.0.elapsed() < POLL_INTERVAL) {
+            return Err(error.clone());
+        }
+        if !self.heads.is_denied() {
+            self.check_second_store(Some(head), 0, || self.list_witnesses(address)).await?;
+        } else if let Err(error) = self.read_own_head().await {
+            let calls = self.ask_witnesses(self.list_witnesses(address), head, 0);
+            if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
+                *last_denial = Some((Instant::now(), error.clone()));
+                return Err(error);
+            }
+        }
+        self.record_confirmation();
+        Ok(())
     }
 
     fn get_check_spacing(&self) -> Duration {
@@ -155,13 +210,7 @@ impl PeerClient {
         let check_remotely = async {
             sleep_until((start + WITNESS_DELAY).max(Instant::now() + self.get_peer_read_timeout()))
                 .await;
-            // A witness may have lost the store too, so each further one is asked a little later.
-            let (head, delay) = (head?, self.get_peer_read_timeout());
-            let calls = list_witnesses().into_iter().zip(0..).map(|(witness, index)| async move {
-                sleep(delay * index).await;
-                self.ask_witness(&witness, head, sequence).await
-            });
-            FuturesUnordered::from_iter(calls).filter_map(std::future::ready).next().await
+            self.ask_witnesses(list_witnesses(), head?, sequence).await
         };
         tokio::select! {
             biased;
@@ -182,6 +231,22 @@ impl PeerClient {
         };
         let addresses = others.map(|peer| &peer.member().address);
         addresses.filter(|other| *other != address && !is_committer(other)).cloned().collect()
+    }
+
+    /// Returns the first answer. A witness may have lost the store too, so each further one is asked a
+    /// little later.
+    async fn ask_witnesses(
+        &self,
+        witnesses: Vec<String>,
+        head: &Head,
+        sequence: u64,
+    ) -> Option<u64> {
+        let delay = self.get_peer_read_timeout();
+        let calls = witnesses.into_iter().zip(0..).map(|(witness, index)| async move {
+            sleep(delay * index).await;
+            self.ask_witness(&witness, head, sequence).await
+        });
+        FuturesUnordered::from_iter(calls).filter_map(std::future::ready).next().await
     }
 
     async fn ask_witness(&self, address: &str, head: &Head, sequence: u64) -> Option<u64> {

@@ -56,6 +56,11 @@ impl Router {
         {
             return reply;
         }
+        if self.peers.is_second_store_failing()
+            && let Err(error) = Box::pin(self.peers.wait_for_second_store(&stored.head)).await
+        {
+            return Reply::Declined(error);
+        }
         if delivery.has_epoch_ended() {
             return Reply::NotCommitter;
         }

@@ -4,6 +4,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use zograph_commit::{Branch, Counter, ErrorCode, NodeOptions, Result};
 use zograph_emulator::Profile;
+use zograph_store::StoreError;
 
 use crate::cluster::{COUNTER_TREE, Cluster, create_write, decode_count, run_increments};
 
@@ -118,6 +119,51 @@ async fn two_senders_without_the_store_get_the_outcomes_of_their_writes() -> Res
     cluster.join_members().await;
     run_increments(&cluster, 0..4, 20.0, 8, 1).await?;
     (2..4).for_each(|index| cluster.disconnect(index, true, false));
+    let outcomes = run_increments(&cluster, 2..4, 2.0, 8, 1).await?;
+    assert!(outcomes.iter().all(|(_, latency)| *latency < Duration::from_secs(3)));
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_cannot_confirm_a_reply_refuses_writes_before_they_commit() -> Result<()> {
+    for (error, expected_code, max_latency_s) in [
+        (StoreError::denied("injected 403"), ErrorCode::StoreDenied, 1),
+        (StoreError::unavailable("injected 503"), ErrorCode::Unavailable, 23),
+    ] {
+        let cluster = start_cluster(2, true).await?;
+        cluster.join_members().await;
+        run_increments(&cluster, 0..2, 20.0, 8, 1).await?;
+        let (committer, sender) = (cluster.get_main(0)?, cluster.get_main(1)?);
+        assert_eq!(cluster.get_node(0).get_statistics().committer_branches.len(), 1);
+        cluster.fail_gets(1, "", error);
+        let send_write = async |delay_s: u64, key: &str| {
+            sleep(Duration::from_secs(delay_s)).await;
+            let start = tokio::time::Instant::now();
+            let outcome = sender.write(create_write(key, &format!("add {key}"))).await;
+            (outcome.map(drop).map_err(|error| error.code), start.elapsed())
+        };
+        // Only the first write shows the sender that it has lost the store.
+        let keep_role = run_increments(&cluster, 0..1, 2.0, 60, 1);
+        let (_, (outcome, latency), other_outcomes) =
+            tokio::join!(send_write(1, "first"), send_write(3, "second"), keep_role);
+        other_outcomes?;
+        assert_eq!(
+            (outcome, read_count(&committer, None, "second").await?),
+            (Err(expected_code), 0)
+        );
+        assert!(latency.as_secs() < max_latency_s, "{latency:?}");
+        cluster.fail_gets(1, "unused/", StoreError::denied("unused"));
+        assert_eq!(send_write(0, "third").await.0, Ok(()));
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn senders_that_the_store_denies_forward_writes_while_a_witness_answers() -> Result<()> {
+    let cluster = start_cluster(4, true).await?;
+    cluster.join_members().await;
+    run_increments(&cluster, 0..4, 20.0, 8, 1).await?;
+    (2..4).for_each(|index| cluster.fail_gets(index, "", StoreError::denied("injected 403")));
     let outcomes = run_increments(&cluster, 2..4, 2.0, 8, 1).await?;
     assert!(outcomes.iter().all(|(_, latency)| *latency < Duration::from_secs(3)));
     Ok(())

@@ -12,7 +12,10 @@ pub const MEMBER_LIST_KEY: &str = "cluster/members";
 /// All members together read the list once in this time, while it does not change.
 const IDLE_READ_SPACING: Duration = Duration::from_millis(100);
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
-/// The same while it changes all the time.
+/// Failed members stay for two intervals and count as members, so without this limit the list would
+/// grow without bound while over five fail in a second.
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// The spacing of reads while the list changes all the time.
 const BUSY_READ_SPACING: Duration = Duration::from_millis(5);
 
 /// What a server says about itself when it joins.
@@ -73,12 +76,13 @@ pub(crate) enum Change {
 impl MemberList {
     /// The time after which an active member reads the list again.
     pub(crate) fn get_refresh_interval(&self) -> Duration {
-        MIN_REFRESH_INTERVAL.max(IDLE_READ_SPACING * self.entries.len() as u32)
+        (IDLE_READ_SPACING * self.entries.len() as u32)
+            .clamp(MIN_REFRESH_INTERVAL, MAX_REFRESH_INTERVAL)
     }
 
     /// The same if a peer has a newer generation.
     pub(crate) fn get_min_refresh_interval(&self) -> Duration {
-        BUSY_READ_SPACING * self.entries.len() as u32
+        MAX_REFRESH_INTERVAL.min(BUSY_READ_SPACING * self.entries.len() as u32)
     }
 
     /// Returns the member that `change` affects at `now_ms`, with its new standing or `None` for
@@ -115,5 +119,33 @@ impl MemberList {
             }
             None => self.entries.remove(&address),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_list_is_bounded_while_ten_new_members_fail_each_second() {
+        let mut list = MemberList::default();
+        for time_s in 0..300 {
+            for process_id in time_s * 10..(time_s + 1) * 10 {
+                let (address, release) = (process_id.to_string(), String::new());
+                let member = Member {
+                    address,
+                    process_id,
+                    zone: None,
+                    release,
+                    protocol: 0,
+                    cache_bytes: 0,
+                };
+                list.apply_change(&Change::Join(member), time_s * 1000);
+            }
+            for entry in list.entries.clone().into_values() {
+                list.apply_change(&Change::ReportFailure(entry.member), time_s * 1000);
+            }
+        }
+        assert_eq!(list.entries.len(), 1200);
     }
 }

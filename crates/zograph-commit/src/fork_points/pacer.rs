@@ -91,6 +91,8 @@ mod tests {
         assert_eq!(measure_burst_ms(BATCH_LENGTH).await, 0);
         let fork_count = 101 * BATCH_LENGTH;
         assert_eq!(measure_burst_ms(fork_count).await, 300);
+        // Each timer is 2 ms late. All batches but the last two are part of a burst, and pause.
+        let late_duration_ms = 100 * 6 + 98 * 2 * 12;
         let delay_timers = async {
             loop {
                 advance(Duration::from_millis(6)).await;
@@ -98,7 +100,7 @@ mod tests {
         };
         tokio::select! {
             biased;
-            duration_ms = measure_burst_ms(fork_count) => assert!(duration_ms > 2000, "{duration_ms}"),
+            duration_ms = measure_burst_ms(fork_count) => assert_eq!(duration_ms, late_duration_ms),
             () = delay_timers => {}
         }
     }

@@ -98,7 +98,7 @@ async fn run_agent(cluster: &Cluster, index: u64) {
 }
 
 #[test]
-fn the_branch_of_an_agent_costs_at_most_80_requests_beside_a_busy_main() {
+fn the_branch_of_an_agent_costs_at_most_70_requests_beside_a_busy_main() {
     const AGENT_COUNT: usize = 100;
     const PERIOD: Duration = Duration::from_secs(50);
     run_cluster(24, |cluster| async move {
@@ -121,7 +121,7 @@ fn the_branch_of_an_agent_costs_at_most_80_requests_beside_a_busy_main() {
             totals.push(sum_requests(&counts));
         }
         let request_count = (totals[1] - totals[0]) / AGENT_COUNT;
-        assert!(request_count <= 80, "{request_count} requests for each agent");
+        assert!(request_count <= 70, "{request_count} requests for each agent");
         let query = "MATCH (n:Note) WHERE n.key STARTS WITH 'agent-' RETURN count(*)";
         let run_query = |it: Database, request| async move { it.query(request).await };
         let answer = send_request(&cluster.get_server(0), json!({"query": query}), run_query).await;

@@ -35,7 +35,7 @@ the outage, and late puts outlived the deletion of a failed flush. A permit now 
   A put by the sender and a get by the committer before every commit could; that was not built.
 
 **Cost.** One get's latency for a forwarded write after a pause, and one more get or call for a forwarded read of a quiet branch. If only the committer still has the store,
-the writes of other servers commit, and end in `outcome_unknown` after 22 s.
+other servers [refuse writes](bug-sender-without-store-loses-outcomes.md).
 
 **Tests.** `moved_endpoints.rs` of the format tests, and `test_commit_is_not_lost_if_committer_is_redirected_before_swap`.
 `a_commit_in_a_copy_that_follows_a_busy_head_is_not_acknowledged` is expected to fail.

@@ -160,7 +160,10 @@ impl Layout {
     /// Overwrites the columns of `row` that the file has. Returns false for a blank record.
     fn parse_record(&self, record: &str, fields: &[Field<'_>], row: &mut Row) -> Result<bool> {
         let is_blank = |field: &Field<'_>| !field.is_quoted && field.text.trim_ascii().is_empty();
-        if !fields.iter().all(is_blank) {
+        // A file with one column does not show its delimiter, so `,` may be a value.
+        let may_be_text = matches!(self.positions[..], [Some(position)] if fields.len() > 1
+            && self.target.table.columns[position].column_type == ScalarType::String.into());
+        if may_be_text || !fields.iter().all(is_blank) {
             return self.parse_row(record, fields, row).map(|()| true);
         }
         // A blank record is also a valid row if its key is generated, or consists of white space.

@@ -144,3 +144,13 @@ fn prose_of_several_lines_needs_no_option() {
     }
     assert!(read_texts("id,text\n1,\"a\n2, b\"\n", json!({})).is_err());
 }
+
+#[test]
+fn a_value_of_commas_in_a_single_column_is_not_skipped() {
+    let table = define_table(&[("word", "string")]);
+    let read_words = |options: Json| {
+        read_rows(&table, create_input(b"word\nif\n,\n", serde_json::from_value(options).unwrap()))
+    };
+    assert!(read_words(json!({})).unwrap_err().message.contains("expected 1 fields"));
+    assert_eq!(read_words(json!({"delimiter": "\t"})).unwrap().len(), 2);
+}

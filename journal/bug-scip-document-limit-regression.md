@@ -7,5 +7,7 @@
   encoded. The estimate is 0.5 KB for an occurrence, mostly for the stored edge that it is compared with, and 0.6 KB more for a possible call.
 - **Result:** 1,200,000 references peak at 287 MiB, and at 603 MiB when they are imported again; `88436a9` took 1,299 and 1,324. The
   `content_hash` of three generated documents equals that of `88436a9`.
-- **What remains:** 1,550,000 references are refused. `88436a9` imported them once, in 1,649 MiB, and refused the next import of that file.
-- **Test:** `test_large_scip_document_is_imported` in `tests/known_issues/test_memory.py`.
+- **Second fix:** 1,550,000 references, which `88436a9` imported once, were still refused. The estimate counted whole stored edges, which are
+  read in pages by now. A repeated import of 1,400,000 peaked at 322 MiB, or 0.24 KB each, so the estimate is 60 bytes lower.
+- **What remains:** A document is held whole, so about 1,800,000 references are the limit at 2,048 MiB.
+- **Tests:** `test_large_scip_document_is_imported` in `tests/known_issues/test_memory.py`, `scip_document_with_many_references_is_accepted`.

@@ -26,8 +26,8 @@ const BYTE_EXPANSION: usize = 4;
 /// A decoded message, and any other field, in vectors that are half empty.
 const MESSAGE_BYTES: usize = 320;
 const FIELD_BYTES: usize = 32;
-/// A compact edge, and the stored edge that it is compared with, without their keys.
-pub(super) const EDGE_BYTES: usize = 400;
+/// A compact edge, and its entry in the comparison with the stored edges, without their keys.
+pub(super) const EDGE_BYTES: usize = 340;
 /// A parsed symbol with its parent and their rows, and each of its descriptors.
 const SYMBOL_BYTES: usize = 2_048;
 const DESCRIPTOR_BYTES: usize = 256;

@@ -464,3 +464,21 @@ fn large_window_of_scip_index_is_reserved() {
     // An import without a job has no reservation for a window.
     assert_eq!(create_input().measure_content(MIB), None);
 }
+
+/// A tenth of 1,550,000 references, in a tenth of the default memory for decoding.
+#[test]
+fn scip_document_with_many_references_is_accepted() {
+    let encode_field = |tag: u8, content: &[u8]| {
+        let mut field = vec![tag];
+        write_varint(&mut field, content.len() as u64);
+        [&field, content].concat()
+    };
+    let symbol = b"scip-python python generated 1.0 `generated.tables`/Entry#value.";
+    let occurrence = [encode_field(0x0a, b"\x80\x80\x01\x00\x05"), encode_field(0x12, symbol)];
+    let occurrences = encode_field(0x12, &occurrence.concat()).repeat(155_000);
+    let document = encode_field(0x12, &[encode_field(0x0a, b"table_0.py"), occurrences].concat());
+    let index = [&b"\x0a\x0b\x1a\x09file:///a"[..], &document].concat();
+    let memory = DecodeMemory::new(768 * MIB / 10, &MemoryBudget::new(1 << 30));
+    let input = create_input(index, ReadOptions::default());
+    ScipIndex::open(input, None, &std::env::temp_dir(), &memory, 0).unwrap();
+}

@@ -105,3 +105,20 @@ async fn no_column_replaces_the_label_of_a_node() {
     let arguments = ["query", "MATCH (t:T) RETURN t", "--format", "arrow"];
     assert!(cluster.create_command().args(arguments).output().await.unwrap().status.success());
 }
+
+#[tokio::test]
+async fn expected_rows_accept_a_timestamp_with_nanoseconds() {
+    let cluster = start_cluster(1).await;
+    let client = cluster.create_client().unwrap();
+    let query = "RETURN datetime('2024-01-01T00:00:00.0000005Z')";
+    let request = json!({"query": query, "typed_results": true});
+    let response: Value = client.post_json("/v1/query", &request).await.unwrap();
+    let other_rows = json!([["2024-01-01T00:00:00.0000006Z"]]);
+    for (rows, expected) in [(&response["rows"], None), (&other_rows, Some(ErrorCode::Conflict))] {
+        let types = &response["column_types"];
+        let statement = json!({"query": query, "expected_rows": rows, "expected_types": types});
+        let request = json!({"statements": [statement]});
+        let result = client.post_json::<Value>("/v1/transaction", &request).await;
+        assert_eq!(result.err().map(|error| error.code), expected);
+    }
+}

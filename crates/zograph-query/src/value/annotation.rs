@@ -28,9 +28,14 @@ fn reject_annotation<T>(message: impl std::fmt::Display) -> Result<T> {
 /// Returns `json` with one spelling for all equal scalars that have a type in `annotation`. A day
 /// of a duration equals 24 hours, since the duration types of most clients cannot tell them apart.
 pub fn normalize_typed_json(json: &Json, annotation: &Json) -> Result<Json, zograph_commit::Error> {
-    let value = Value::from_annotated_json(json, annotation);
+    let value = Value::convert_annotated_json(json, annotation, true);
     let value = value.and_then(|value| normalize_durations(&value));
     value.map(|value| value.to_json()).map_err(|error| error.into_error(""))
+}
+
+fn has_nanoseconds(text: &str) -> bool {
+    let instant = super::parse_instant(text);
+    matches!(instant, Ok(time @ Value::DateTime(_)) if time.to_stored_scalar().is_none())
 }
 
 /// Moves the whole days in the time of each duration to its days.
@@ -60,6 +65,12 @@ fn normalize_durations(value: &Value) -> Result<Value> {
 impl Value {
     /// Converts `json`, whose scalars have the types in `annotation`.
     pub(crate) fn from_annotated_json(json: &Json, annotation: &Json) -> Result<Self> {
+        Self::convert_annotated_json(json, annotation, false)
+    }
+
+    /// If `json` `is_result`, it may have computed timestamps that no column holds. They stay text.
+    fn convert_annotated_json(json: &Json, annotation: &Json, is_result: bool) -> Result<Self> {
+        let convert = |json, annotation| Self::convert_annotated_json(json, annotation, is_result);
         match (json, annotation) {
             (Json::Null, _) | (_, Json::Null) => Self::from_json(json),
             (Json::Array(elements), Json::Array(annotations)) => {
@@ -70,19 +81,14 @@ impl Value {
                     ));
                 }
                 let pairs = elements.iter().zip(annotations);
-                Self::create_list(
-                    pairs.map(|(a, b)| Self::from_annotated_json(a, b)).try_collect()?,
-                )
+                Self::create_list(pairs.map(|(a, b)| convert(a, b)).try_collect()?)
             }
-            (Json::Array(elements), _) => Self::create_list(
-                elements
-                    .iter()
-                    .map(|it| Self::from_annotated_json(it, annotation))
-                    .try_collect()?,
-            ),
+            (Json::Array(elements), _) => {
+                Self::create_list(elements.iter().map(|it| convert(it, annotation)).try_collect()?)
+            }
             (Json::Object(fields), Json::Object(_)) => {
                 let entries = fields.iter().map(|(key, value)| {
-                    Ok((key.as_str().into(), Self::from_annotated_json(value, &annotation[key])?))
+                    Ok((key.as_str().into(), convert(value, &annotation[key])?))
                 });
                 Self::create_map(entries.collect::<Result<_>>()?)
             }
@@ -97,7 +103,11 @@ impl Value {
                     let (ColumnType::Scalar(element) | ColumnType::List(element)) = column_type;
                     ColumnType::Scalar(element).convert(Stored::from_json(scalar)?)
                 });
-                converted.map_or_else(|error| reject_annotation(error.message), Self::from_stored)
+                match (converted, scalar.as_str().filter(|_| is_result && name == "timestamp")) {
+                    (Ok(stored), _) => Self::from_stored(stored),
+                    (Err(_), Some(text)) if has_nanoseconds(text) => Ok(text.into()),
+                    (Err(error), _) => reject_annotation(error.message),
+                }
             }
             _ => reject_annotation("the type of a scalar must be a name such as \"date\""),
         }

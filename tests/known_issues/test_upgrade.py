@@ -23,6 +23,28 @@ async def test_recreated_table_conflicts_with_insert(cluster):
     check_behavior(result.status == CONFLICT_EXIT_CODE, str(result))
 
 
+@pytest.mark.parametrize(
+    ("source", "status"),
+    [("one-commit", CONFLICT_EXIT_CODE), ("reloaded", CONFLICT_EXIT_CODE), ("reverted", 0)],
+)
+async def test_retained_commits_show_a_recreated_table(cluster, source, status):
+    copy_store(cluster, "format-1-recreated")
+    await cluster.require_command("upgrade")
+    result = await cluster.run_command("merge", source)
+    assert result.status == status, str(result)
+
+
+@pytest.mark.known_issue
+async def test_recreated_and_reloaded_table_conflicts_after_expiry(cluster):
+    copy_store(cluster, "format-1-recreated")
+    await cluster.require_command("upgrade")
+    if not cluster.is_control:
+        for command in (["retention", "0s"], ["compact"], ["gc"]):
+            await cluster.require_command(*command, "--branch", "reloaded")
+    result = await cluster.run_command("merge", "reloaded")
+    check_behavior(result.status == CONFLICT_EXIT_CODE, str(result))
+
+
 @pytest.mark.parametrize("source", ["emptied", "reloaded"])
 async def test_table_that_lost_its_rows_without_a_drop_merges_with_insert(cluster, source):
     copy_store(cluster, "format-1-renamed")

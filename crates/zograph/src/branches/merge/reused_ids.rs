@@ -1,7 +1,7 @@
 //! Format 1 gave the ID of a dropped table to the next one that was created under the same first name.
 //! A merge is refused if one side has done that while the other has changed the table.
 
-use zograph_commit::Result;
+use zograph_commit::{CATALOG_TREE, ErrorCode, Result};
 use zograph_graph::{Direction, TableId, TableSchema};
 use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions, TreeId};
@@ -16,6 +16,8 @@ use crate::{
     branches::{PAGE_KEY_COUNT, candidates::ChangePath, state::State},
     history::CommitDetails,
 };
+
+const COMMIT_PAGE_LENGTH: usize = 100;
 
 const RENAMED_CONFLICT: &str = "has another name on the other side, and an ID of format 1 that one \
     side may have reused after a drop; give them one name, or drop one";
@@ -49,8 +51,71 @@ async fn may_have_dropped_table(path: &ChangePath, id: TableId) -> Result<bool> 
     Ok(false)
 }
 
-/// Returns whether an ordinary commit of `path` that none of `bases` has removed all rows of the table
-/// `id` at once, and format 1 then defined the table. A load that replaces the rows has another kind.
+/// Returns whether the commits of `state` after `version` that precede the upgrade have dropped the table
+/// `stored_id` and created it again. Those that have expired count as having done neither.
+async fn has_logged_recreation(
+    database: &Database,
+    state: &State,
+    stored_id: TableId,
+    mut version: u64,
+) -> Result<bool> {
+    let (name, tree) = (&state.revision.branch, stored_id.get_tree(Direction::Outgoing));
+    let (branch, mut is_dropped) = (database.get_branch(name)?, false);
+    let drop_version = state.snapshot.get_purged_version(tree);
+    while version < if is_dropped { state.revision.version } else { drop_version }
+        && !branch.is_commit_after_upgrade(version + 1).await?
+    {
+        let length = COMMIT_PAGE_LENGTH.min((state.revision.version - version) as usize);
+        let commits = match branch.read_commits(version, length).await {
+            Err(error) if error.code == ErrorCode::VersionExpired => Vec::new(),
+            commits => commits?,
+        };
+        let Some(last) = commits.last() else { break };
+        version = last.entry.version;
+        for commit in commits {
+            let is_ordinary =
+                CommitDetails::decode_attachment(&commit.entry)?.0 == CommitKind::Commit;
+            let mut edits = commit.bulk_edits.iter();
+            let is_drop = is_ordinary && edits.any(|it| it.tree == tree && it.is_replacement);
+            is_dropped |= is_drop;
+            if is_drop || is_dropped && commit.changes.iter().any(|it| it.0 == CATALOG_TREE) {
+                let result = database.open_state(name, Some(commit.entry.version)).await?;
+                // A revert brings back the dropped table itself.
+                is_dropped = result.find_table(stored_id).is_none();
+                if !is_dropped && is_ordinary {
+                    return Ok(true);
+                }
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether an ordinary commit was the last to remove all rows of the table `stored_id` at
+/// once, and format 1 then defined the table. A load that replaces the rows has another kind.
+async fn has_traces_of_recreation(
+    database: &Database,
+    state: &State,
+    stored_id: TableId,
+) -> Result<bool> {
+    let tree = stored_id.get_tree(Direction::Outgoing);
+    let drop_version = state.snapshot.get_purged_version(tree);
+    let table = state.get_stored_schema().get_table_by_id(stored_id)?;
+    let creation_version = table.find_format_1_definition_version(&state.snapshot).await?;
+    let Some(creation_version) = creation_version.filter(|it| *it >= drop_version) else {
+        return Ok(false);
+    };
+    let branch = database.get_branch(&state.revision.branch)?;
+    for version in [drop_version, creation_version] {
+        let entry = branch.read_log_entry(version).await?;
+        if CommitDetails::decode_attachment(&entry)?.0 != CommitKind::Commit {
+            return Ok(false);
+        }
+    }
+    has_replaced_rows(state, tree, drop_version - 1).await
+}
+
+/// Returns whether commits of `path` that none of `bases` has dropped the table `id` and created it again.
 async fn has_recreated_table(
     database: &Database,
     path: &ChangePath,
@@ -59,30 +124,21 @@ async fn has_recreated_table(
 ) -> Result<bool> {
     let stored_id = path.get_ends()[0].get_stored_id(id);
     let tree = stored_id.get_tree(Direction::Outgoing);
-    for (state, version) in path.list_segments(id).unwrap_or_default() {
-        let drop_version = state.snapshot.get_purged_version(tree);
-        if drop_version <= version {
-            continue;
-        }
-        let table = state.get_stored_schema().get_table_by_id(stored_id)?;
-        let creation_version = table.find_format_1_definition_version(&state.snapshot).await?;
-        let Some(creation_version) = creation_version.filter(|it| *it >= drop_version) else {
-            continue;
-        };
-        let (incarnation, mut is_recreated) = (state.to_ancestor().0, true);
+    for (state, mut version) in path.list_segments(id).unwrap_or_default() {
+        let (incarnation, drop_version) =
+            (state.to_ancestor().0, state.snapshot.get_purged_version(tree));
         for base in bases {
             let known_version = match base.to_ancestor() {
                 (own, ancestor) if own == incarnation => Some(ancestor.version),
                 _ => incarnation.find_ancestor(&base.snapshot).await?.map(|it| it.0.version),
             };
-            is_recreated &= known_version < Some(drop_version);
+            version = version.max(known_version.unwrap_or(0));
         }
-        let branch = database.get_branch(&incarnation.branch)?;
-        for version in [drop_version, creation_version] {
-            let entry = branch.read_log_entry(version).await?;
-            is_recreated &= CommitDetails::decode_attachment(&entry)?.0 == CommitKind::Commit;
-        }
-        if is_recreated && has_replaced_rows(state, tree, drop_version - 1).await? {
+        if drop_version > version
+            && (has_traces_of_recreation(database, state, stored_id).await?
+                || has_replaced_rows(state, tree, version).await?
+                    && Box::pin(has_logged_recreation(database, state, stored_id, version)).await?)
+        {
             return Ok(true);
         }
     }

@@ -70,9 +70,16 @@ async fn fork_with_own_files(session: &Session) {
 
 /// Creates the fork at version 4 of `main`, which has the column and account 1.
 async fn create_fork(session: &Session) {
+    create_fork_with_files(session, true).await;
+}
+
+async fn create_fork_with_files(session: &Session, has_own_files: bool) {
     commit_change(session, MAIN, ADD_COLUMN).await;
     commit_change(session, MAIN, create_upsert(1, 1)).await;
-    fork_with_own_files(session).await;
+    match has_own_files {
+        true => fork_with_own_files(session).await,
+        false => commit_change(session, FORK, Change::Fork { source: MAIN, version: 4 }).await,
+    }
     // No snapshot is rewound past a dropped index, so a later merge base cannot supply version 4.
     commit_change(session, MAIN, CREATE_INDEX).await;
     commit_change(session, MAIN, DROP_INDEX).await;
@@ -124,10 +131,10 @@ async fn merge_fork(session: &Session, on_conflict: OnConflict) -> Option<ErrorC
 
 #[test]
 fn a_collection_keeps_the_bases_of_merge_bases_up_to_the_depth_limit() {
-    for level_count in [1, 8] {
+    for (level_count, has_own_files) in [(1, false), (1, true), (8, false), (8, true)] {
         let workload = WorkloadOptions { retention_s: Some(0), ..WorkloadOptions::default() };
         run_workload_scenario(1, create_options(1), workload, move |session| async move {
-            create_fork(&session).await;
+            create_fork_with_files(&session, has_own_files).await;
             for level in 1..=level_count {
                 let changes = [create_upsert(1, 10 + level), create_upsert(1, 20 + level)];
                 cross_merge(&session, changes).await;
@@ -204,7 +211,7 @@ fn merge_bases_with_different_schemas_need_their_own_base() {
 #[test]
 fn on_conflict_does_not_apply_to_a_row_whose_base_is_past_the_depth_limit() {
     run_scenario(1, create_options(1), |session| async move {
-        create_fork(&session).await;
+        create_fork_with_files(&session, false).await;
         for level in 1..=9 {
             cross_merge(&session, [create_upsert(1, 10 + level), create_upsert(1, 20 + level)])
                 .await;

@@ -1,10 +1,13 @@
 //! `SET` and `DELETE` as jobs, compared with the same statements as ordinary commits.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 use zograph::query::{QueryRequest, QueryResponse, split_statements};
 use zograph::{Database, ErrorCode, NodeOptions, Result};
+use zograph_commit::{Counter, MAX_LEASE_DURATION};
 
 use super::get_rows;
 use crate::harness::{Harness, assert_error, parse, to_json};
@@ -133,9 +136,11 @@ async fn a_job_has_the_effects_result_and_errors_of_an_ordinary_commit() {
 #[tokio::test(start_paused = true)]
 async fn a_job_is_serialized_after_concurrent_commits() {
     let statements = ROW_LOCAL_STATEMENTS.into_iter().chain(OTHER_STATEMENTS.into_iter().take(10));
+    let (mut refused_job_count, mut throttled_job_count) = (0, 0);
     for (seed, text) in (0..).zip(statements) {
         let (harness, writer) = create_graph(seed).await;
         let (is_done, write_count) = (Cell::new(false), Cell::new(0_u64));
+        let (start, mut throttled_time) = (Instant::now(), Duration::ZERO);
         let run_job = async {
             let outcome = run_statement(&harness.database, "main", text, true).await;
             is_done.set(true);
@@ -168,17 +173,36 @@ async fn a_job_is_serialized_after_concurrent_commits() {
                 ];
                 let text = &texts[step as usize % texts.len()];
                 // The lease of an attempt that takes over 10 s refuses the write.
+                let write_start = Instant::now();
+                let mut last_refusal = write_start;
                 while let Err(error) = writer.query(QueryRequest::new(text)).await {
                     assert_eq!(error.code, ErrorCode::Throttled, "{error}");
-                    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+                    assert!(!is_done.get(), "the lease has outlasted its job");
+                    sleep(Duration::from_secs(1)).await;
+                    last_refusal = Instant::now();
                 }
+                throttled_time += last_refusal - write_start;
             }
         };
         let (outcome, ()) = tokio::join!(run_job, write);
         assert!(write_count.get() > 4, "{text}");
+        let count_conflicts =
+            |it: &Database| it.node().get_statistics().get_count(Counter::Conflicts);
+        refused_job_count +=
+            u32::from(count_conflicts(&writer) + count_conflicts(&harness.database) > 0);
+        if !throttled_time.is_zero() {
+            // Three such attempts have failed, and only the fourth refuses writes.
+            let (job_time, description) = (start.elapsed(), format!("{text}: {throttled_time:?}"));
+            assert!(!ROW_LOCAL_STATEMENTS.contains(&text), "{description}");
+            assert!(job_time > 4 * MAX_LEASE_DURATION, "{description} of {job_time:?}");
+            assert!(throttled_time < job_time / 3, "{description} of {job_time:?}");
+            throttled_job_count += 1;
+        }
         let response = outcome.unwrap_or_else(|error| panic!("{text}: {error}"));
         compare_with_commit(&harness, text, response.version - 1, Ok(response)).await;
     }
+    assert!(refused_job_count > 2, "the committer has refused {refused_job_count} jobs");
+    assert!(throttled_job_count > 0);
 }
 
 #[tokio::test(start_paused = true)]

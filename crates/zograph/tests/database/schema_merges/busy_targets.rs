@@ -201,18 +201,20 @@ async fn create_observed_database() -> (Harness, Arc<MergeObserver>) {
 
 #[tokio::test(start_paused = true)]
 async fn committer_leaves_many_concurrent_rows_to_the_job() {
-    let (harness, observer) = create_observed_database().await;
-    harness.fork("work", "main").await;
-    harness.commit("work", upsert_files("f", 21_000, 1)).await;
-    let commit = async {
-        while observer.0.lock().unwrap().is_empty() {
-            sleep(Duration::from_millis(1)).await;
-        }
-        harness.commit("main", upsert_files("f", 21_000, 1)).await
-    };
-    let (merged, version) = tokio::join!(biased; harness.merge("work", "main", "fail"), commit);
-    assert_eq!(merged.unwrap(), version + 1);
-    assert!(observer.0.lock().unwrap().iter().any(|(_, is_ok)| !is_ok));
+    for (merged_row_count, prefix) in [(21_000, "f"), (JOB_ROW_COUNT, "g")] {
+        let (harness, observer) = create_observed_database().await;
+        harness.fork("work", "main").await;
+        harness.commit("work", upsert_files("f", merged_row_count, 1)).await;
+        let commit = async {
+            while observer.0.lock().unwrap().is_empty() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            harness.commit("main", upsert_files(prefix, 21_000, 1)).await
+        };
+        let (merged, version) = tokio::join!(biased; harness.merge("work", "main", "fail"), commit);
+        assert_eq!(merged.unwrap(), version + 1);
+        assert!(observer.0.lock().unwrap().iter().any(|(_, is_ok)| !is_ok), "{prefix}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -332,16 +334,17 @@ async fn merge_contended_unit_within(timeout: Duration) -> Result<MergeResponse>
 
 #[tokio::test(start_paused = true)]
 async fn small_merge_that_keeps_catching_up_names_its_job() {
-    let mut timeout = Duration::ZERO;
-    let error = loop {
-        timeout += Duration::from_millis(250);
-        let error = merge_contended_unit_within(timeout).await.unwrap_err();
-        if error.code != zograph::ErrorCode::OutcomeUnknown {
-            break error;
-        }
-    };
-    assert_eq!(error.code, zograph::ErrorCode::WriteInProgress, "{error}");
-    assert!(error.get_details()["job_id"].is_string());
+    let mut codes = Vec::new();
+    for timeout_ms in (250..=5_000).step_by(250) {
+        let error = merge_contended_unit_within(Duration::from_millis(timeout_ms)).await.err();
+        let has_job = error.as_ref().is_some_and(|it| it.get_details()["job_id"].is_string());
+        codes.push((error.map(|error| error.code), has_job));
+    }
+    // The merge opens its job within 5 s, and then names it until it has landed.
+    codes.dedup();
+    let [early, with_job] =
+        [zograph::ErrorCode::OutcomeUnknown, zograph::ErrorCode::WriteInProgress];
+    assert_eq!(codes, [(Some(early), false), (Some(with_job), true), (None, false)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -24,6 +24,8 @@ use crate::rebase::{
 
 /// If the concurrently changed units have more rows in one table, the merge is planned again.
 const MAX_REDECIDED_ROW_COUNT: usize = 20_000;
+/// A plan with more new ancestors depends on the whole lineage, so that its payload has each only once.
+const MAX_LISTED_ANCESTOR_COUNT: usize = 1_000;
 /// The most bytes of changes in the plan of an inline merge, and of a job: three quarters of the
 /// limits of their payloads.
 const MAX_INLINE_CHANGE_BYTES: usize = 12 << 20;
@@ -70,6 +72,9 @@ impl MergePlan {
     /// Adds the writes of the schema and the ancestors that [`Self::check_target`] compares.
     fn add_target_keys(&self, keys: &mut ConflictKeyBuilder) {
         keys.add_exact_keys(Schema::ROW_KEY.0, [Schema::ROW_KEY.1].into());
+        if self.ancestor_updates.len() > MAX_LISTED_ANCESTOR_COUNT {
+            return keys.add_whole_tree(LINEAGE_TREE);
+        }
         let ancestors = self.ancestor_updates.iter().map(|it| it.incarnation.encode_key());
         let lineage_keys = ancestors.chain(self.table_ancestry.list_expected_keys());
         keys.add_exact_keys(LINEAGE_TREE, lineage_keys.collect());

@@ -25,6 +25,7 @@ use crate::{
         adoption::{Adoption, FORK_ROW_KEYS},
         ancestry::{AncestryComparison, CommonAncestors},
         candidates::measure_batches,
+        lineage::AncestorUpdate,
         state::State,
         table_ancestry::{TableAncestry, TableAncestryUpdate},
     },
@@ -37,6 +38,8 @@ const MAX_INLINE_ROW_COUNT: usize = 5_000;
 const MAX_INLINE_BYTES: usize = 4 << 20;
 /// So is one whose changes apply to larger rows, since the committer would have to write those.
 const MAX_INLINE_KEPT_BYTES: usize = 32 << 20;
+/// The size of a new ancestor in a payload, besides its name.
+const ANCESTOR_BYTES: usize = 32;
 /// Up to this many source changes are copied even if the target has fewer, because adopting the
 /// source's files makes every row count as changed for `unchanged_since`.
 const MIN_ADOPTED_ROW_COUNT: usize = 1_000;
@@ -103,7 +106,9 @@ impl Merge {
         let (pinning, tables) =
             futures::join!(self.pin_next_base(&plan, &states.source), collect_changes(&side));
         pinning?;
-        match tables? {
+        let count_bytes = |it: &AncestorUpdate| ANCESTOR_BYTES + it.incarnation.branch.len();
+        let ancestor_bytes: usize = plan.ancestor_updates.iter().map(count_bytes).sum();
+        match tables?.filter(|_| ancestor_bytes <= MAX_INLINE_BYTES) {
             Some(tables) => plan.tables = tables,
             None => {
                 let job = self.open_job().await?;

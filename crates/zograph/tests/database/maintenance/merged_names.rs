@@ -1,10 +1,17 @@
 //! The cost of the branches that have been merged into `main`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::join_all;
 use serde_json::json;
 use tokio::time::Instant;
+use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
+use zograph_commit::format::encode_row;
+use zograph_commit::{Evaluator, Node, Transaction, Write};
+use zograph_table::TreeId;
 
 use super::fixture::{Cluster, EIGHT_DAYS, Process};
 use crate::harness::*;
@@ -71,4 +78,41 @@ async fn a_collection_releases_the_pins_of_merged_branches_concurrently() {
     }
     // Virtual time counts the store requests that run in sequence.
     assert!(durations[1] < 2 * durations[0], "{durations:?}");
+}
+
+/// Gives an empty payload the effect of merging many forks of version 2 of `main`, each without a commit.
+struct AncestorWriter(u64);
+
+#[async_trait]
+impl Evaluator for AncestorWriter {
+    async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        const LINEAGE_TREE: TreeId = TreeId(17);
+        if !payload.is_empty() {
+            return PayloadEvaluator.evaluate(payload, transaction).await;
+        }
+        for index in 0..self.0 {
+            let incarnation = encode_row(&(format!("{index:0NAME_BYTES$}"), 1_u64));
+            let key = [b"ancestor/", &incarnation[..]].concat().into();
+            transaction.put(LINEAGE_TREE, key, encode_row(&(1_u64, 3_u64)));
+        }
+        transaction.put(LINEAGE_TREE, "lineage".into(), encode_row(&(1_u64, self.0, None::<u8>)));
+        Ok(Bytes::new())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_fork_merges_more_new_ancestors_than_an_inline_payload_holds() {
+    let store = Store::in_memory(Runtime::seeded(1));
+    Harness::create_in(store.clone()).await.database.close().await;
+    let name_count = (zograph::limits::MAX_PAYLOAD_BYTES / NAME_BYTES) as u64;
+    let node = Node::new(store, Arc::new(AncestorWriter(name_count)), NodeOptions::default());
+    let harness = Harness { database: Database::from_node(node) };
+    harness.fork("old", "main").await;
+    let write = Write { write_id: "ancestors".to_owned(), ..Write::default() };
+    harness.database.node().get_branch("main").unwrap().write(write).await.unwrap();
+    harness.commit("main", json!([upsert_file("a", 1)])).await;
+    harness.merge("main", "old", "fail").await.unwrap();
+    harness.commit("old", json!([upsert_file("a", 2)])).await;
+    harness.merge("old", "main", "fail").await.unwrap();
+    assert_eq!(harness.get_file("main", "a").await["size"], 2);
 }

@@ -18,6 +18,7 @@ use crate::{
 };
 
 /// The common IDs of the tables, or of the columns of one table.
+#[derive(Clone)]
 struct Registry<Id> {
     ids: BTreeMap<Identity, Id>,
     used_ids: BTreeSet<Id>,
@@ -72,7 +73,7 @@ impl<Id: Copy + Ord> Registry<Id> {
 }
 
 /// The common IDs within one table.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TableRegistry {
     columns: Registry<ColumnId>,
     /// Each common column ID with every ID under which some version stores that column.
@@ -83,7 +84,7 @@ struct TableRegistry {
 }
 
 /// Assigns common IDs. The first schema that it translates keeps its own.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct IdTranslator {
     tables: Registry<TableId>,
     members: BTreeMap<TableId, TableRegistry>,

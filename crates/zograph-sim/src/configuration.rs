@@ -27,6 +27,8 @@ pub enum Topology {
     Chain,
     /// Forks that are merged into `main`, soon deleted and created again, beside frequent collections
     Agents,
+    /// Three branches that merge selected tables and all tables of each other
+    Partial,
 }
 
 pub(crate) struct Configuration {
@@ -46,6 +48,7 @@ impl Configuration {
             Topology::Flat => generate_workload_options(random),
             Topology::Chain => generate_chain_options(random),
             Topology::Agents => generate_agent_options(random),
+            Topology::Partial => generate_partial_merge_options(random),
         };
         let min_duration_ms = if topology == Topology::Flat { 5000 } else { 40_000 };
         let action_count = if workload.filler_count > 0 { ACTION_COUNT / 2 } else { ACTION_COUNT };
@@ -189,6 +192,21 @@ fn generate_chain_options(random: &Random) -> WorkloadOptions {
         branches: &CHAIN_BRANCHES,
         merge_pairs: pairs.flat_map(|(first, second)| [(first, second), (second, first)]).collect(),
         retention_s: options.retention_s.or(Some(0)),
+        max_think_time_ms: options.max_think_time_ms.min(1000),
+        ..options
+    }
+}
+
+fn generate_partial_merge_options(random: &Random) -> WorkloadOptions {
+    use Action::*;
+    let mut options = generate_workload_options(random);
+    let branch_actions = [(Fork, 12), (Merge, 20), (PartialMerge, 60), (CrossMerge, 6)];
+    options.actions.retain(|(action, _)| branch_actions.iter().all(|(other, _)| other != action));
+    options.actions.extend(branch_actions);
+    let pairs = BRANCHES.into_iter().flat_map(|branch| BRANCHES.map(|source| (branch, source)));
+    WorkloadOptions {
+        merge_pairs: pairs.filter(|(branch, source)| branch != source).collect(),
+        filler_count: options.filler_count.max(3),
         max_think_time_ms: options.max_think_time_ms.min(1000),
         ..options
     }

@@ -38,12 +38,12 @@ impl Checker<'_> {
                 [Table::Account, Table::Link].iter().any(|&it| self.can_abort_load(version, it))
             }),
             // A list of conflicts is never spurious.
-            Change::Merge { .. } | Change::Revert { .. }
+            Change::Merge { .. } | Change::PartialMerge { .. } | Change::Revert { .. }
                 if error.get_details()["conflicts"].is_array() =>
             {
                 false
             }
-            Change::Merge { .. } | Change::Revert { .. } => {
+            Change::Merge { .. } | Change::PartialMerge { .. } | Change::Revert { .. } => {
                 self.list_concurrent_versions().count() >= MERGE_PLAN_COUNT
                     || self.has_outlasted_retention()
             }

@@ -13,7 +13,7 @@ use super::tables::{ColumnId, Key, Row, TableSchema, TableState, Tables};
 use crate::workload::{ADDED_COLUMN_DEFAULT, Table};
 
 /// The name of a column or index that the merge bases have renamed differently.
-const AMBIGUOUS_NAME: &str = "";
+pub(super) const AMBIGUOUS_NAME: &str = "";
 
 /// A merge base. Several are merged into one, which leaves their conflicts unresolved.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub(super) struct Merged {
     /// The rows that depend on an unavailable base. `on_conflict` resolves none.
     pub(super) unknown_rows: BTreeSet<(Table, Key)>,
     /// What one merge base has dropped and another has changed. `tables` has these.
-    ambiguous_drops: ModifiedItems,
+    pub(super) ambiguous_drops: ModifiedItems,
     /// Each has one table with an ambiguous drop, whose name another has in `tables`.
     shadowed_tables: Vec<Self>,
 }

@@ -1,11 +1,15 @@
-//! The rows of a merge base that depend on the order in which its bases were merged.
+//! The rows and definitions of a merge base that depend on the order in which its bases were merged.
+//! The rules are those of the table under "Merges" in `docs/branches.md`.
 
-use super::merge::{Merged, list_keys};
+use super::merge::{AMBIGUOUS_NAME, Merged, list_keys};
 use super::model::State;
 use super::tables::identity::{Renames, group_tables};
 use super::tables::{ColumnId, Key, Row, TableState, Tables};
 use super::timeline::Timelines;
 use crate::workload::Table;
+
+/// A side with more own merges than this may have too many runs of commits between them.
+const MAX_MERGE_COUNT: usize = 64;
 
 /// Lists the orders in which `bases` are merged: all up to four bases, apart from a swap of the first two.
 pub(super) fn list_orders<'a>(bases: &[&'a State]) -> Vec<Vec<&'a State>> {
@@ -46,6 +50,18 @@ impl Merged {
         self
     }
 
+    /// Makes unknown the rows in which two of `bases` differ.
+    pub(super) fn mark_differing_rows_unknown(&mut self, bases: &[Tables]) {
+        for table in Table::ALL {
+            let states = Vec::from_iter(bases.iter().map(|base| base.get(table).ok()));
+            let differs = |key: &Key| {
+                bases.iter().any(|it| it.find_row(table, *key) != bases[0].find_row(table, *key))
+            };
+            self.unknown_rows
+                .extend(list_keys(&states).into_iter().filter(differs).map(|it| (table, it)));
+        }
+    }
+
     /// Without a column, the existence of `row` and all its values become ambiguous.
     fn mark_ambiguous_row(&mut self, row: (Table, Key), column: Option<ColumnId>) {
         self.mark_replaced_value(row, column);
@@ -78,51 +94,145 @@ impl Timelines {
         (merges, spans)
     }
 
-    /// Makes `base` ambiguous where the first of `sides` had another row after it had merged `bases`.
-    /// The product does so only while the versions of that side are retained, which this assumes.
+    /// Returns whether the first of `sides` has a commit other than a merge without a conflict that the
+    /// second lacks.
+    pub(super) fn has_own_change(&self, sides: [&State; 2]) -> bool {
+        let (merges, spans) = self.list_own_commits(sides);
+        merges.contains(&true) || !spans.is_empty()
+    }
+
+    /// Returns whether the product may need own commits of the first of `sides`, and not have them.
+    pub(super) fn may_lack_commits(&self, sides: [&State; 2]) -> bool {
+        let (merges, spans) = self.list_own_commits(sides);
+        merges.len() > 1
+            && !spans.is_empty()
+            && (self.has_retention || merges.len() > MAX_MERGE_COUNT)
+    }
+
+    /// Makes `base` ambiguous where one of `sides` differed from it after it had merged `bases`.
     pub(super) fn verify_base(
         &self,
         base: &mut Merged,
         bases: &[&State],
-        sides: [&State; 2],
+        [source, target]: [&State; 2],
         renames: &Renames,
     ) {
-        let (merges, spans) = self.list_own_commits(sides);
-        if merges.len() < 2 {
-            return;
-        }
         let translate = |state: &State| state.tables.translate_base(renames);
         let has_bases = |state: &State| {
             bases.iter().all(|it| state.ancestry.get(&it.incarnation) >= Some(&it.get_version()))
         };
-        let spans = Vec::from_iter(spans.iter().map(|it| (has_bases(it[0]), it.map(translate))));
-        let (side, bases) =
-            (translate(sides[0]), Vec::from_iter(bases.iter().map(|it| translate(it))));
-        for (table, state) in base.tables.0.clone() {
-            let find_table = |tables| find_same_table(tables, table, &state);
-            let Some(side_state) = find_table(&side) else { continue };
-            let base_states = Vec::from_iter(bases.iter().map(find_table));
-            for key in list_keys(&base_states) {
-                let find_row = |tables| find_table(tables)?.rows.get(&key);
-                if bases.iter().all(|it| find_row(it) == find_row(&bases[0])) {
-                    continue;
-                }
-                let may_be_absent = base.get_ambiguity((table, key)).contains(&None);
-                let columns = state.schema.columns.keys().copied().map(Some);
-                for column in columns.chain((!may_be_absent).then_some(None)) {
-                    let project = |tables| project_row(find_row(tables), column);
-                    let base_value = project_row(state.rows.get(&key), column);
-                    let differs =
-                        |tables| project(tables).zip(base_value).is_some_and(|it| it.0 != it.1);
-                    let mut changes =
-                        spans.iter().filter(|(_, it)| project(&it[0]) != project(&it[1]));
-                    if column.is_none_or(|id| side_state.schema.columns.contains_key(&id))
-                        && differs(changes.clone().next().map_or(&side, |(_, it)| &it[0]))
-                        && changes.all(|(has_bases, _)| *has_bases)
-                        && !(merges.contains(&true) && differs(&side))
-                    {
-                        base.mark_ambiguous_row((table, key), column);
-                    }
+        let mut histories = Vec::new();
+        for sides in [[source, target], [target, source]] {
+            let (merges, spans) = self.list_own_commits(sides);
+            // A single merge has combined the bases themselves.
+            histories.extend((merges.len() > 1).then(|| SideHistory {
+                tables: translate(sides[0]),
+                spans: spans.iter().map(|it| (has_bases(it[0]), it.map(translate))).collect(),
+                has_resolution: merges.contains(&true),
+            }));
+        }
+        let bases = Vec::from_iter(bases.iter().map(|it| translate(it)));
+        for table in Table::ALL {
+            base.verify_definitions(table, &bases, &histories);
+            histories.iter().for_each(|history| base.verify_rows(table, &bases, history));
+        }
+    }
+}
+
+/// One side, and its own commits.
+struct SideHistory {
+    tables: Tables,
+    /// Whether each span follows the merges of all bases, and the tables before and after it.
+    spans: Vec<(bool, [Tables; 2])>,
+    has_resolution: bool,
+}
+
+impl SideHistory {
+    /// Returns whether the side had another value than `base_value` once it had merged all bases.
+    /// `project` returns `None` for tables that lack what the value belongs to.
+    fn had_other_value<'a, T: PartialEq>(
+        &'a self,
+        base_value: Option<T>,
+        project: impl Fn(&'a Tables) -> Option<T>,
+    ) -> bool {
+        let differs =
+            |tables| project(tables).zip(base_value.as_ref()).is_some_and(|it| it.0 != *it.1);
+        let mut changes = self.spans.iter().filter(|(_, it)| project(&it[0]) != project(&it[1]));
+        differs(changes.clone().next().map_or(&self.tables, |(_, span)| &span[0]))
+            && changes.all(|(has_bases, _)| *has_bases)
+            // The result of a resolution counts as a change, unless the side has changed it again.
+            && !(self.has_resolution && differs(&self.tables))
+    }
+}
+
+impl Merged {
+    fn verify_definitions(&mut self, table: Table, bases: &[Tables], histories: &[SideHistory]) {
+        let merged = self.tables.get(table).ok().cloned();
+        let first_version = bases.iter().find_map(|base| base.get(table).ok());
+        let Some(reference) = merged.as_ref().or(first_version) else { return };
+        let find_table = |tables| find_same_table(tables, table, reference);
+        let versions = Vec::from_iter(bases.iter().map(find_table));
+        let is_ambiguous = |project: &dyn Fn(Option<&TableState>) -> Option<Option<String>>| {
+            let values = Vec::from_iter(versions.iter().filter_map(|state| project(*state)));
+            values.iter().any(|value| *value != values[0])
+                && histories.iter().any(|history| {
+                    project(find_table(&history.tables)).is_some()
+                        && history
+                            .had_other_value(project(merged.as_ref()), |it| project(find_table(it)))
+                })
+        };
+        if is_ambiguous(&|state| Some(state.map(|_| String::new()))) {
+            self.ambiguous_drops.insert((table, None));
+            self.tables.0.entry(table).or_insert_with(|| reference.clone());
+        }
+        let schemas = versions.iter().flatten().map(|state| &state.schema);
+        for (&id, &name) in schemas.clone().flat_map(|schema| &schema.columns) {
+            let Some(state) = self.tables.0.get_mut(&table) else { return };
+            let has_ambiguous_index = is_ambiguous(&|state| {
+                let schema = &state?.schema;
+                schema.columns.contains_key(&id).then(|| schema.indexes.get(&id).cloned())
+            });
+            if has_ambiguous_index {
+                state.schema.indexes.insert(id, AMBIGUOUS_NAME.into());
+            }
+            if !is_ambiguous(&|state| Some(state?.schema.columns.get(&id).map(|it| it.to_string())))
+            {
+                continue;
+            }
+            let is_restored = !state.schema.columns.contains_key(&id);
+            let own_name = state.schema.columns.entry(id).or_insert(name);
+            *own_name = if *own_name == name { name } else { AMBIGUOUS_NAME };
+            if is_restored || schemas.clone().any(|schema| !schema.columns.contains_key(&id)) {
+                self.ambiguous_drops.insert((table, Some(id)));
+            }
+            for (key, row) in state.rows.iter_mut().filter(|_| is_restored) {
+                *row = state.schema.complete_row(row);
+                self.ambiguous_rows.entry((table, *key)).or_default().insert(Some(id));
+            }
+        }
+    }
+
+    fn verify_rows(&mut self, table: Table, bases: &[Tables], history: &SideHistory) {
+        let Some(state) = self.tables.get(table).ok().cloned() else { return };
+        let find_table = |tables| find_same_table(tables, table, &state);
+        let Some(side_state) = find_table(&history.tables) else { return };
+        for key in list_keys(&Vec::from_iter(bases.iter().map(find_table))) {
+            let find_row = |tables| find_table(tables)?.rows.get(&key);
+            if bases.iter().all(|it| find_row(it) == find_row(&bases[0])) {
+                continue;
+            }
+            let may_be_absent = self.get_ambiguity((table, key)).contains(&None);
+            let columns = state.schema.columns.keys().copied().map(Some);
+            for column in columns.chain((!may_be_absent).then_some(None)) {
+                let project = |tables| project_row(find_row(tables), column);
+                let mut spans = history.spans.iter().map(|(_, span)| span);
+                if column.is_none_or(|id| side_state.schema.columns.contains_key(&id))
+                    && history.had_other_value(project_row(state.rows.get(&key), column), project)
+                    && !spans.any(|it| {
+                        find_table(&it[0]).is_none() && project(&it[0]) != project(&it[1])
+                    })
+                {
+                    self.mark_ambiguous_row((table, key), column);
                 }
             }
         }

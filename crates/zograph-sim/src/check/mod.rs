@@ -9,6 +9,7 @@ mod merge;
 mod merge_orders;
 mod model;
 mod outcomes;
+mod partial_merges;
 mod promises;
 mod queries;
 mod reads;
@@ -82,11 +83,10 @@ async fn query_indexes(session: &Session, server: &Server, branch: &'static str)
 /// Requires that the logs, replayed on the model, explain every call.
 fn check_history(session: &Session, logs: &BTreeMap<&'static str, Vec<LogEntry>>) {
     let (simulator, calls) = (&session.cluster.simulator, session.list_calls());
-    let timelines =
-        match Timelines::new(session.options.has_released_bases).replay_logs(&calls, logs) {
-            Ok(timelines) => timelines,
-            Err(message) => return simulator.report_violation(message),
-        };
+    let timelines = match Timelines::new(session).replay_logs(&calls, logs) {
+        Ok(timelines) => timelines,
+        Err(message) => return simulator.report_violation(message),
+    };
     let violations = promises::check_calls(session, &calls, &timelines);
     if violations.is_empty() {
         coverage::count_events(simulator, &calls, &timelines);

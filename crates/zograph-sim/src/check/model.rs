@@ -6,7 +6,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use zograph::ErrorCode::{self, Conflict};
 
 use super::tables::{BALANCE, Tables};
-use crate::workload::{Guard, QueryRows, Table};
+use crate::workload::{Guard, QueryRows, Table, TableGroup};
 
 /// A branch name and the version that created it.
 pub(super) type Incarnation = (&'static str, u64);
@@ -23,6 +23,8 @@ pub(super) struct State {
     pub(super) fork_depth: usize,
     /// It includes this version.
     pub(super) ancestry: Ancestry,
+    /// The further ancestors that partial merges have given to some tables.
+    pub(super) group_ancestries: BTreeMap<TableGroup, Ancestry>,
     /// The last version that changed each account, including deleted ones.
     pub(super) change_versions: BTreeMap<i64, u64>,
     /// The result of the query that created this version.
@@ -77,12 +79,24 @@ impl State {
             change_versions.extend(is_changed.then_some((key.0, version)));
         }
         let Self { incarnation, fork_depth, .. } = *self;
-        Self { tables, incarnation, fork_depth, ancestry, change_versions, ..Self::default() }
+        let group_ancestries = self.group_ancestries.clone();
+        Self {
+            tables,
+            incarnation,
+            fork_depth,
+            ancestry,
+            group_ancestries,
+            change_versions,
+            ..Self::default()
+        }
     }
 
     /// Makes `source` an ancestor.
     pub(super) fn add_source(&mut self, source: &Self) {
         extend_ancestry(&mut self.ancestry, &source.ancestry);
+        for (group, ancestry) in &source.group_ancestries {
+            extend_ancestry(self.group_ancestries.entry(*group).or_default(), ancestry);
+        }
     }
 
     pub(super) fn check_guard(&self, guard: &Guard) -> Result<(), ErrorCode> {

@@ -1,6 +1,7 @@
 //! The outcomes that a write may have at one version.
 //!
-//! There is exactly one, except that an unavailable merge base may also cause a refusal.
+//! There is exactly one, except that an unavailable merge base, or unavailable commits since several
+//! bases, may also cause a refusal.
 
 use std::collections::BTreeMap;
 
@@ -133,7 +134,15 @@ impl Timelines {
                 let sides = Sides { source, target: current?, renames, unifies_added: false };
                 return Ok(vec![sides.merge(&base, on_conflict)]);
             }
+            Change::PartialMerge { source, version: source_version, on_conflict, group } => {
+                let (target, source) = ((branch, version - 1), (source, source_version));
+                return self.merge_groups(target, source, on_conflict, Some(group));
+            }
             Change::Merge { source, version: source_version, on_conflict } => {
+                if !self.groups.is_empty() {
+                    let (target, source) = ((branch, version - 1), (source, source_version));
+                    return self.merge_groups(target, source, on_conflict, None);
+                }
                 let (source, target) = (get_state(source, source_version)?, current?);
                 let renames = match_columns([&source.tables, &target.tables]).ok_or(Conflict)?;
                 let sides = Sides { source, target, renames, unifies_added: true };
@@ -154,22 +163,36 @@ impl Timelines {
         let merge = |base: &Merged| sides.clone().merge(base, on_conflict);
         let mut base = self.compute_base(&common, sides, &mut BTreeMap::new());
         if let Some(base) = base.as_mut().filter(|_| base_count > 1) {
-            for pair in [[*source, *target], [*target, *source]] {
-                self.verify_base(base, &bases, pair, renames);
-            }
+            self.verify_base(base, &bases, [source, target], renames);
         }
         let mut outcomes = Vec::from_iter(base.as_ref().map(merge));
         let has_conflict = on_conflict != OnConflict::Fail
-            && base.is_some_and(|base| sides.clone().merge(&base, OnConflict::Fail).is_err());
+            && base.as_ref().is_some_and(|it| sides.clone().merge(it, OnConflict::Fail).is_err());
+        let has_own_change = self.has_own_change([source, target]);
         for state in outcomes.iter_mut().flatten().flatten() {
             state.has_merge_conflict = Some(has_conflict);
+            state.events.extend((!has_own_change).then_some("merge_without_own_change"));
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));
             state.events.extend((source.fork_depth >= 8).then_some("merge_from_depth_8"));
             state.events.extend((target.fork_depth >= 8).then_some("merge_into_depth_8"));
         }
         // An unavailable base can cause a refusal, but never another result.
-        for base in self.list_partial_bases(&common, MAX_BASE_DEPTH, sides) {
+        let mut partial_bases = self.list_partial_bases(&common, MAX_BASE_DEPTH, sides);
+        if let Some(mut base) = base.filter(|_| base_count > 1)
+            && [[*source, *target], [*target, *source]].iter().any(|it| self.may_lack_commits(*it))
+        {
+            let tables = Vec::from_iter(bases.iter().map(|it| it.tables.translate_base(renames)));
+            let [source, target] = [source, target].map(|it| it.tables.translate_base(renames));
+            if !source.has_equal_definitions(&target)
+                && tables.iter().any(|other| !other.has_equal_definitions(&tables[0]))
+            {
+                outcomes.push(Err(Conflict));
+            }
+            base.mark_differing_rows_unknown(&tables);
+            partial_bases.push(Some(base));
+        }
+        for base in partial_bases {
             match base {
                 Some(base) if base.unknown_rows.is_empty() => {}
                 Some(base) => {

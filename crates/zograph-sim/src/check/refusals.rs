@@ -83,7 +83,9 @@ impl Checker<'_> {
                 self.can_expire(self.branch, version - 1) || self.can_expire(self.branch, version)
             }
             (
-                &Change::Fork { source, version } | &Change::Merge { source, version, .. },
+                &Change::Fork { source, version }
+                | &Change::Merge { source, version, .. }
+                | &Change::PartialMerge { source, version, .. },
                 VersionExpired,
             ) => self.can_expire(source, version),
             (&Change::Restore { version }, VersionExpired) => self.can_expire(self.branch, version),

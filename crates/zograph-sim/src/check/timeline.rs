@@ -6,7 +6,7 @@ use zograph_commit::LogEntry;
 
 use super::model::State;
 use super::tables::Tables;
-use crate::workload::{BRANCHES, Call, Change, Request};
+use crate::workload::{Action, BRANCHES, Call, Change, Request, Session, TableGroup};
 
 /// The commit of one write ID.
 #[derive(Clone, Copy, Debug)]
@@ -23,11 +23,52 @@ pub(super) struct Timelines {
     commits: BTreeMap<(&'static str, String), Commit>,
     /// See [`WorkloadOptions`](crate::workload::WorkloadOptions).
     pub(super) has_released_bases: bool,
+    /// Whether versions can expire during the run.
+    pub(super) has_retention: bool,
+    /// The states of each group of tables. Empty unless the run has partial merges.
+    pub(super) groups: BTreeMap<TableGroup, Self>,
 }
 
 impl Timelines {
-    pub(super) fn new(has_released_bases: bool) -> Self {
-        Self { has_released_bases, ..Self::default() }
+    pub(super) fn new(session: &Session) -> Self {
+        let (has_released_bases, has_retention) =
+            (session.options.has_released_bases, session.options.retention_s.is_some());
+        let create_empty = || Self { has_released_bases, has_retention, ..Self::default() };
+        let groups =
+            TableGroup::ALL.into_iter().filter(|_| session.has_action(Action::PartialMerge));
+        Self { groups: groups.map(|group| (group, create_empty())).collect(), ..create_empty() }
+    }
+
+    fn append_state(&mut self, branch: &'static str, state: Option<State>) {
+        for (group, timelines) in &mut self.groups {
+            timelines.append_state(branch, state.as_ref().map(|state| state.project_group(*group)));
+        }
+        self.states.entry(branch).or_default().push(state);
+    }
+
+    /// Fails if the last version of `branch`, a merge of `source` without a conflict, has changed a row
+    /// although the source has no change of its own. That holds whatever the rule for several bases is.
+    fn check_unchanged_source(
+        &self,
+        branch: &'static str,
+        source: (&'static str, u64),
+    ) -> Result<(), String> {
+        let version = self.count_versions(branch);
+        let states = [source, (branch, version - 1), (branch, version)];
+        let [Some(source), Some(before), Some(after)] = states.map(|it| self.get_state(it.0, it.1))
+        else {
+            return Ok(());
+        };
+        if after.has_merge_conflict == Some(false) && !self.has_own_change([source, before]) {
+            let list_rows = |tables: &Tables| {
+                let rows = tables.0.iter().map(|(table, state)| (*table, state.rows.clone()));
+                BTreeMap::from_iter(rows)
+            };
+            if list_rows(&before.tables) != list_rows(&after.tables) {
+                return Err(format!("a source without a change of its own changed {before:?}"));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn get_state(&self, branch: &str, version: u64) -> Option<&State> {
@@ -64,7 +105,7 @@ impl Timelines {
         }
         if (branch, entry.version) == (BRANCHES[0], 1) {
             let empty = State { incarnation: (branch, 1), ..State::default() };
-            self.states.insert(branch, vec![Some(empty.create_successor(1, Tables::default()))]);
+            self.append_state(branch, Some(empty.create_successor(1, Tables::default())));
             return Ok(true);
         }
         let call_index = entry.message.as_ref().and_then(|message| message.parse::<usize>().ok());
@@ -78,7 +119,9 @@ impl Timelines {
         if *write_id != entry.write_id {
             return Err(format!("its call has the write ID {write_id}"));
         }
-        if let Change::Fork { source, version } | Change::Merge { source, version, .. } = *change
+        if let Change::Fork { source, version }
+        | Change::Merge { source, version, .. }
+        | Change::PartialMerge { source, version, .. } = *change
             && version > self.count_versions(source)
         {
             return Ok(false);
@@ -92,7 +135,15 @@ impl Timelines {
         let state = outcomes.into_iter().find_map(Result::ok);
         let state =
             state.ok_or_else(|| format!("the model refuses {change:?} with {refusals:?}"))?;
-        self.states.entry(branch).or_default().push(state);
+        self.append_state(branch, state);
+        if let Change::Merge { source, version, .. }
+        | Change::PartialMerge { source, version, .. } = *change
+        {
+            let groups = self.groups.values().chain(self.groups.is_empty().then_some(&*self));
+            for timelines in groups {
+                timelines.check_unchanged_source(branch, (source, version))?;
+            }
+        }
         Ok(true)
     }
 

@@ -96,7 +96,9 @@ impl Session {
             .filter(|(_, change, is_copied, _)| *is_copied && *change == Change::Delete);
         for (deleted, _, _, deletion_time_ms) in deletions {
             for (branch, change, is_copied, time_ms) in &commits {
-                if let Change::Fork { source, .. } | Change::Merge { source, .. } = change
+                if let Change::Fork { source, .. }
+                | Change::Merge { source, .. }
+                | Change::PartialMerge { source, .. } = change
                     && source == deleted
                     && time_ms < deletion_time_ms
                     && !is_copied

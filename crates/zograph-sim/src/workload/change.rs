@@ -24,6 +24,28 @@ pub enum Guard {
     UnchangedSince { id: i64, version: u64 },
 }
 
+/// Tables that a partial merge takes or omits together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TableGroup {
+    Graph,
+    Filler,
+    Notes,
+}
+
+impl TableGroup {
+    /// The groups whose tables every branch has.
+    pub const SELECTABLE: [Self; 2] = [Self::Graph, Self::Filler];
+    pub const ALL: [Self; 3] = [Self::Graph, Self::Filler, Self::Notes];
+
+    pub(crate) fn list_tables(self) -> &'static [Table] {
+        match self {
+            Self::Graph => &[Table::Account, Table::Link],
+            Self::Filler => &[Table::Filler],
+            Self::Notes => &[Table::Note],
+        }
+    }
+}
+
 /// The payload of a write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -58,6 +80,12 @@ pub enum Change {
         version: u64,
         on_conflict: OnConflict,
     },
+    PartialMerge {
+        source: &'static str,
+        version: u64,
+        on_conflict: OnConflict,
+        group: TableGroup,
+    },
 }
 
 impl Guard {
@@ -84,6 +112,7 @@ impl Change {
             Self::Restore { .. } => "restore",
             Self::Revert { .. } => "revert",
             Self::Merge { .. } => "merge",
+            Self::PartialMerge { .. } => "partial_merge",
         }
     }
 
@@ -91,7 +120,13 @@ impl Change {
     pub fn may_open_job(&self) -> bool {
         match self {
             Self::Statement(statement) => statement.may_open_job(),
-            _ => matches!(self, Self::Load { .. } | Self::Merge { .. } | Self::Revert { .. }),
+            _ => matches!(
+                self,
+                Self::Load { .. }
+                    | Self::Merge { .. }
+                    | Self::PartialMerge { .. }
+                    | Self::Revert { .. }
+            ),
         }
     }
 
@@ -179,12 +214,20 @@ impl Change {
                 };
                 return Ok(database.revert_commit(request).await?.write.into());
             }
-            Self::Merge { source, version, on_conflict } => {
+            Self::Merge { source, version, on_conflict }
+            | Self::PartialMerge { source, version, on_conflict, .. } => {
+                let tables = match self {
+                    Self::PartialMerge { group, .. } => {
+                        Some(group.list_tables().iter().map(|it| format!("{it:?}")).collect())
+                    }
+                    _ => None,
+                };
                 let (source, source_version) = (source.to_owned(), Some(version));
                 let request = MergeRequest {
                     branch,
                     source,
                     source_version,
+                    tables,
                     on_conflict,
                     write_id,
                     message,

@@ -4,7 +4,8 @@ use zograph::branches::OnConflict;
 use zograph::load::LoadMode;
 
 use super::{
-    BRANCHES, CHAIN_BRANCHES, Change, Guard, Query, Session, Statement, Step, Table, Update,
+    BRANCHES, CHAIN_BRANCHES, Change, Guard, Query, Session, Statement, Step, Table, TableGroup,
+    Update,
 };
 
 /// The names of the columns that schema changes add, drop and rename.
@@ -31,6 +32,7 @@ pub enum Action {
     Restore,
     Revert,
     Merge,
+    PartialMerge,
     /// Merges two branches into each other at once, so that their next merge has two bases.
     CrossMerge,
     Load,
@@ -168,6 +170,13 @@ impl Session {
                 };
                 (self.choose_branch(), Change::Commit { guard: None, steps })
             }
+            Action::PartialMerge => match self.generate_write(Action::Merge) {
+                (branch, Change::Merge { source, version, on_conflict }) => {
+                    let group = random.choose_item(&TableGroup::SELECTABLE);
+                    (branch, Change::PartialMerge { source, version, on_conflict, group })
+                }
+                fork => fork,
+            },
             Action::Merge => {
                 let (branch, source) = random.choose_item(&self.options.merge_pairs);
                 if self.cluster.store.get_version(source) == 0 {

@@ -13,7 +13,7 @@ mod session;
 mod step;
 
 pub use chain::CHAIN_BRANCHES;
-pub use change::{Change, Guard};
+pub use change::{Change, Guard, TableGroup};
 pub use client::run_client;
 pub use generator::{Action, WorkloadOptions};
 pub use history::{Call, Moment, Request, Response};

@@ -14,6 +14,7 @@ mod indexes;
 mod latency;
 mod load;
 mod maintenance;
+mod merge_names;
 mod merges;
 mod model_check;
 mod purges;

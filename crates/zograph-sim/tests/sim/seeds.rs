@@ -120,6 +120,21 @@ fn every_promise_holds_on_chains_of_forks() {
     assert_eq!(missing, [""; 0]);
 }
 
+#[test]
+fn every_promise_holds_with_partial_merges() {
+    let summary = run_seeds(0..CHAIN_SEED_COUNT, zograph_sim::Topology::Partial, 2, |_, _| {});
+    let advice = "run `zograph-sim --topology partial --seed SEED --log debug`";
+    assert_eq!(summary.failures, BTreeMap::new(), "{advice}");
+    let mut missing = vec![
+        "call/partial_merge/Ok",
+        "call/partial_merge/Conflict",
+        "model/partial_criss_cross_merge",
+        "model/merge_without_own_change",
+    ];
+    missing.retain(|&event| !summary.event_counts.contains_key(event));
+    assert_eq!(missing, [""; 0]);
+}
+
 /// A change of the schedule can move a seed off its fault, so each also has a scripted scenario.
 #[test]
 fn seeds_that_found_a_fault_pass() {

@@ -292,7 +292,8 @@ impl TableAncestry {
                 find_table_candidate(database, incarnation, [source, target], table).await?;
             candidates.extend(candidate.map(|it| ((incarnation.clone(), it.0), it.1)));
         }
-        if candidates.is_empty() {
+        // One shared base can descend from another in this table alone.
+        if candidates.is_empty() && shared_bases.len() < 2 {
             return Ok(None);
         }
         // In this order, most ancestors of a base are excluded before they would be opened.
@@ -325,8 +326,8 @@ impl TableAncestry {
             opened.insert(index, result);
         }
         opened.retain(|index, _| !excluded_indexes.contains(index));
-        let has_own_base = opened.keys().any(|&index| index >= shared_bases.len());
-        has_own_base.then(|| opened.into_values().collect()).transpose()
+        let has_other_bases = opened.keys().copied().ne(0..shared_bases.len());
+        has_other_bases.then(|| opened.into_values().collect()).transpose()
     }
 
     /// Returns what a merge of the source changes in the only target. `selection` has the identities of

@@ -302,25 +302,3 @@ async fn merge_with_row_rights_discards_no_change_of_a_forbidden_table() {
         assert_eq!(log["commits"][1]["kind"], kind);
     }
 }
-
-/// A known issue: only rows are compared with what the sides had after they merged the bases.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merge has undone the rename")]
-async fn merge_of_two_bases_undoes_no_rename_if_the_sides_have_merged_an_earlier_version() {
-    let harness = Harness::create(1).await;
-    let [change, inverse] = ["ALTER TABLE File RENAME TO Path", "ALTER TABLE Path RENAME TO File"];
-    harness.commit("main", json!([upsert_file("a", 1)])).await;
-    for branch in ["left", "right", "draft", "cleanup"] {
-        harness.fork(branch, "main").await;
-    }
-    for (source, statement) in [("draft", change), ("cleanup", change), ("draft", inverse)] {
-        run_statements(&harness, source, &[statement]).await;
-        for branch in ["left", "right"] {
-            harness.merge(source, branch, "fail").await.unwrap();
-        }
-    }
-    run_statements(&harness, "left", &[change]).await;
-    let expected = harness.dump("left", None).await;
-    _ = harness.merge("right", "left", "fail").await;
-    assert!(harness.dump("left", None).await == expected, "the merge has undone the rename");
-}

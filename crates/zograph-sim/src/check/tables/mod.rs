@@ -113,6 +113,13 @@ impl Tables {
         })
     }
 
+    /// Like [`Self::has_equal_schema`], but a table that was created again is another one.
+    pub(super) fn has_equal_definitions(&self, other: &Self) -> bool {
+        let list_identities =
+            |it: &Self| Vec::from_iter(it.0.values().map(|it| it.identities.clone()));
+        self.has_equal_schema(other) && list_identities(self) == list_identities(other)
+    }
+
     /// Returns what a full read must return.
     pub(super) fn to_rows(&self) -> Result<Rows, ErrorCode> {
         Ok(Rows {

@@ -180,8 +180,14 @@ impl Conflicts {
         let side = match self.policy.find_uniform_side().filter(|side| *side != OnConflict::Fail) {
             Some(side) => side,
             None => {
-                let conflict = describe();
-                let table_rule = self.policy.find_table_rule(&conflict.table);
+                let mut conflict = describe();
+                let mut table_rule = self.policy.find_table_rule(&conflict.table);
+                if table_rule.is_none() && self.policy.unverified_tables.contains(&conflict.table) {
+                    conflict.message += ", or only one side changed it: the commits since the merge \
+                                         bases are unavailable, so `on_conflict` does not apply; send \
+                                         a resolution with its `table`";
+                    table_rule = Some(OnConflict::Fail);
+                }
                 let (side, _) = self.policy.select_rule(self.find_row_rule(&conflict), table_rule);
                 if side == OnConflict::Fail {
                     self.report(|| conflict);

@@ -387,7 +387,11 @@ impl Merge {
         let modified_rows = find_modified_items(&self.database, sides).await?;
         let modified_items = &modified_rows.keys().copied().collect();
         let mut policy = Policy::for_tables(self.on_conflict, &self.resolutions, schemas)?;
-        plan.policy = Arc::new(policy.extend_to_pairs(schemas));
+        let mut schema_policy = policy.extend_to_pairs(schemas);
+        let tables = [schemas.source, schemas.target].into_iter().flat_map(Schema::list_tables);
+        let tables = tables.filter(|table| states.base.is_definition_unverified(table.id));
+        schema_policy.unverified_tables.extend(tables.map(|table| table.name.clone()));
+        plan.policy = Arc::new(schema_policy);
         let conflicts = &mut self.create_conflicts(plan, None);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;

@@ -1,6 +1,6 @@
 //! The rules that select a side for each conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,9 @@ pub(super) struct Policy {
     /// Those of `rows` that select a side in an owned table, by encoded key. Only planning needs them.
     #[serde(skip)]
     owned_rows: BTreeMap<TableId, BTreeMap<Bytes, Winner>>,
+    /// The tables whose schema conflicts `default` does not resolve. Only planning needs them.
+    #[serde(skip)]
+    pub(super) unverified_tables: BTreeSet<String>,
 }
 
 fn reject_resolution(index: usize, mut error: Error) -> Error {
@@ -182,7 +185,8 @@ impl Policy {
 
     /// Returns the side that wins every conflict, if no rule names a table or a row.
     pub(super) fn find_uniform_side(&self) -> Option<OnConflict> {
-        (self.tables.is_empty() && self.rows.is_empty()).then_some(self.default)
+        (self.tables.is_empty() && self.rows.is_empty() && self.unverified_tables.is_empty())
+            .then_some(self.default)
     }
 
     pub(super) fn get_default(&self) -> OnConflict {

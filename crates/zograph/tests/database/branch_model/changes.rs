@@ -43,10 +43,12 @@ impl Simulation {
         assert_equal_views(&self.get_state(old).to_view().apply_diff(&diff), self.get_state(new));
         let diff = self.read_diff(ids, true).await;
         let Some(base) = self.history.find_base(old, new) else { return };
+        let is_ambiguous =
+            base.has_conflict || base.has_differing_side || !base.other_states.is_empty();
         let mut merger = Merger::new(Resolution::Fail, false, 0);
         merger.merge_states([&base.state, self.get_state(new), self.get_state(old)]);
         // The merge of the bases is undefined if the sides disagree on which of its objects are one.
-        if base.commit_count == 1 || !(base.has_conflict || merger.findings.is_refused) {
+        if base.commit_count == 1 || !(is_ambiguous || merger.findings.is_refused) {
             assert_equal_views(&base.state.to_view().apply_diff(&diff), self.get_state(new));
         }
     }

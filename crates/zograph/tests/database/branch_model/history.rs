@@ -7,7 +7,7 @@ use serde_json::{Value as Json, json};
 use super::{
     list_orders,
     merge::{Merger, Resolution},
-    state::{Identities, Key, State, Table},
+    state::{Column, Identities, Key, State, Table},
 };
 
 pub(super) struct Commit {
@@ -29,11 +29,24 @@ pub(super) struct Base {
     pub(super) commit_count: usize,
     pub(super) has_conflict: bool,
     has_unified_object: bool,
+    /// The results of the orders of the bases that differ from `state`.
+    pub(super) other_states: Vec<Rc<State>>,
+    /// A side has differed from `state` after it had merged all bases.
+    pub(super) has_differing_side: bool,
 }
 
 impl From<Rc<State>> for Base {
     fn from(state: Rc<State>) -> Self {
-        Self { state, commit_count: 1, has_conflict: false, has_unified_object: false }
+        let (has_conflict, has_unified_object, other_states, has_differing_side) =
+            Default::default();
+        Self {
+            state,
+            commit_count: 1,
+            has_conflict,
+            has_unified_object,
+            other_states,
+            has_differing_side,
+        }
     }
 }
 
@@ -55,18 +68,54 @@ fn list_facts(state: &State) -> BTreeSet<String> {
     facts.iter().map(Json::to_string).collect()
 }
 
-/// Returns the value that `state` has in the row `key` of `table` and its column `index`. Without an
-/// index, the value only shows that the row exists.
-fn find_cell<'a>(
-    state: &'a State,
-    table: &Table,
-    key: &Key,
-    index: Option<usize>,
-) -> Option<&'a Json> {
-    let own = table.identities.iter().find_map(|identity| state.find_table(*identity))?;
-    let (row, Some(index)) = (own.rows.get(key)?, index) else { return Some(&Json::Null) };
-    let identities = &table.columns[index].identities;
-    Some(&row.values[own.columns.iter().position(|it| !it.identities.is_disjoint(identities))?])
+/// A value or definition of a table.
+#[derive(Clone, Copy)]
+enum Field<'a> {
+    Existence,
+    Name,
+    KeyName,
+    Column(&'a Column),
+    Index(&'a Column),
+    Row(&'a Key),
+    Value(&'a Key, &'a Column),
+}
+
+impl<'a> Field<'a> {
+    fn list_fields(table: &'a Table) -> Vec<Self> {
+        let mut fields = vec![Self::Existence, Self::Name, Self::KeyName];
+        fields.extend(table.rows.keys().map(Self::Row));
+        for column in &table.columns {
+            fields.extend([Self::Column(column), Self::Index(column)]);
+            fields.extend(table.rows.keys().map(|key| Self::Value(key, column)));
+        }
+        fields
+    }
+
+    /// Returns `None` if `state` lacks what this field of `table` belongs to, or it is ambiguous there.
+    fn find_value(self, state: &State, table: &Table) -> Option<Json> {
+        let own = table.identities.iter().find_map(|identity| state.find_table(*identity));
+        let find_index = |column: &Column| {
+            own?.columns.iter().position(|it| !it.identities.is_disjoint(&column.identities))
+        };
+        let get_existence = |may_be_absent: Option<bool>| {
+            (may_be_absent != Some(true)).then(|| may_be_absent.is_some().into())
+        };
+        let value = match self {
+            Self::Existence => get_existence(own.map(|table| table.may_be_absent))?,
+            Self::Name => own?.name.clone(),
+            Self::KeyName => own?.key_name.clone(),
+            Self::Column(column) => {
+                match own?.columns.get(find_index(column).unwrap_or(usize::MAX)) {
+                    Some(column) if column.may_be_absent || column.name.is_object() => return None,
+                    column => json!(column.map(|it| json!([it.name, it.definition]))),
+                }
+            }
+            Self::Index(column) => own?.columns[find_index(column)?].index.clone(),
+            Self::Row(key) => get_existence(own?.rows.get(key).map(|row| row.may_be_absent))?,
+            Self::Value(key, column) => own?.rows.get(key)?.values[find_index(column)?].clone(),
+        };
+        Some(value).filter(|value| !value.is_object())
+    }
 }
 
 #[derive(Default)]
@@ -85,8 +134,8 @@ impl History {
         ids
     }
 
-    /// Returns whether a merge of `side` that has all of `common` differs from `base` in a row, although
-    /// no other commit of its own has changed that. `partial_merge_model` covers the conflicts of this case.
+    /// Returns whether a merge of `side` that has all of `common` differs from `base` in a field, although
+    /// no other commit of its own has changed that.
     fn has_merged_differently(
         &self,
         side: &Commit,
@@ -97,33 +146,22 @@ impl History {
             Vec::from_iter(commit.ancestors.difference(common).map(|id| &self.commits[*id]))
         };
         let merges = Vec::from_iter(list_own(side).into_iter().filter(|commit| commit.is_merge));
-        let has_difference = |merge: &Commit, table: &Table, key: &Key, index: Option<usize>| {
+        let has_difference = |merge: &Commit, table: &Table, field: Field<'_>| {
             let is_write = |commit: &&Commit| {
                 let parent = commit.parent.filter(|_| !commit.is_merge);
                 parent.is_some_and(|id| {
-                    find_cell(&self.commits[id].state, table, key, index)
-                        != find_cell(&commit.state, table, key, index)
+                    field.find_value(&self.commits[id].state, table)
+                        != field.find_value(&commit.state, table)
                 })
             };
-            let is_different = match (
-                find_cell(&merge.state, table, key, index),
-                find_cell(base, table, key, index),
-            ) {
-                (Some(own), Some(base)) => own != base && !base.is_object(),
-                (None, None) => false,
-                _ => index.is_none() && table.rows.get(key).is_none_or(|row| !row.may_be_absent),
-            };
-            is_different && !list_own(merge).iter().any(is_write)
+            let values = field.find_value(&merge.state, table).zip(field.find_value(base, table));
+            values.is_some_and(|(own, base)| own != base) && !list_own(merge).iter().any(is_write)
         };
         let mut later_merges = merges.iter().filter(|merge| common.is_subset(&merge.ancestors));
         merges.len() > 1
             && later_merges.any(|merge| {
-                base.tables.iter().any(|table| {
-                    let own = table.identities.iter().find_map(|it| merge.state.find_table(*it));
-                    let mut keys =
-                        own.iter().flat_map(|own| own.rows.keys().chain(table.rows.keys()));
-                    let indexes = (0..table.columns.len()).map(Some).chain([None]);
-                    keys.any(|key| indexes.clone().any(|it| has_difference(merge, table, key, it)))
+                base.tables.iter().chain(&merge.state.tables).any(|table| {
+                    Field::list_fields(table).into_iter().any(|it| has_difference(merge, table, it))
                 })
             })
     }
@@ -132,12 +170,11 @@ impl History {
     pub(super) fn find_base(&self, left: usize, right: usize) -> Option<Base> {
         let sides = [left, right].map(|id| &self.commits[id]);
         let common = &(&sides[0].ancestors & &sides[1].ancestors);
-        let base = self.merge_bases(common)?;
-        if base.commit_count > 1
-            && sides.iter().any(|side| self.has_merged_differently(side, common, &base.state))
-        {
-            return None;
-        }
+        let mut bases = self.merge_bases(common)?;
+        let mut base = bases.swap_remove(0);
+        base.other_states.extend(bases.into_iter().map(|other| other.state));
+        base.has_differing_side = base.commit_count > 1
+            && sides.iter().any(|side| self.has_merged_differently(side, common, &base.state));
         // Two objects of different merge bases are one only if a side still says so.
         let objects = Vec::from_iter(sides.iter().flat_map(|side| side.state.list_identities()));
         let is_confirmed = |object: &Identities| {
@@ -146,34 +183,44 @@ impl History {
         (!base.has_unified_object || base.state.list_identities().all(is_confirmed)).then_some(base)
     }
 
-    /// Returns `None` if the order of the bases matters, which `partial_merge_model` covers.
-    fn merge_bases(&self, common: &BTreeSet<usize>) -> Option<Base> {
+    /// Lists the distinct results of all orders of the bases, and of their own bases.
+    fn merge_bases(&self, common: &BTreeSet<usize>) -> Option<Vec<Base>> {
         let is_latest = |id: &&usize| {
             common.iter().all(|other| other == *id || !self.commits[*other].ancestors.contains(id))
         };
         let bases = Vec::from_iter(common.iter().filter(is_latest).copied());
         let results = list_orders(&bases).into_iter().map(|order| self.merge_in_order(&order));
-        let mut results = results.collect::<Option<Vec<_>>>()?;
-        let first = results.swap_remove(0);
-        results.iter().all(|it| list_facts(&it.state) == list_facts(&first.state)).then_some(first)
+        let (mut results, mut facts) =
+            (results.collect::<Option<Vec<_>>>()?.concat(), BTreeSet::new());
+        results.retain(|result| facts.insert(list_facts(&result.state)));
+        Some(results)
     }
 
-    fn merge_in_order(&self, order: &[usize]) -> Option<Base> {
+    fn merge_in_order(&self, order: &[usize]) -> Option<Vec<Base>> {
         let bases = Vec::from_iter(order.iter().map(|id| &self.commits[*id]));
         let mut ancestors = bases[0].ancestors.clone();
-        let mut merged = Base { commit_count: bases.len(), ..bases[0].state.clone().into() };
+        let mut results = vec![Base { commit_count: bases.len(), ..bases[0].state.clone().into() }];
         for next in &bases[1..] {
-            let base = self.merge_bases(&(&ancestors & &next.ancestors))?;
-            let merge_number = self.base_merge_count.replace(self.base_merge_count.get() + 1);
-            let mut merger = Merger::new(Resolution::MarkAmbiguous, false, merge_number);
-            merged.state = merger.merge_states([&base.state, &next.state, &merged.state]).into();
-            let findings = merger.findings;
-            (!findings.is_unspecified).then_some(())?;
-            merged.has_conflict |= findings.is_refused
-                || findings.schema_conflict_count + findings.row_conflict_count > 0;
-            merged.has_unified_object |= findings.has_unified_object || base.has_unified_object;
+            let inner_bases = self.merge_bases(&(&ancestors & &next.ancestors))?;
+            for left in std::mem::take(&mut results) {
+                for base in &inner_bases {
+                    results.push(self.merge_pair(base, left.clone(), &next.state)?);
+                }
+            }
             ancestors.extend(&next.ancestors);
         }
+        Some(results)
+    }
+
+    fn merge_pair(&self, base: &Base, mut merged: Base, next: &State) -> Option<Base> {
+        let merge_number = self.base_merge_count.replace(self.base_merge_count.get() + 1);
+        let mut merger = Merger::new(Resolution::MarkAmbiguous, false, merge_number);
+        merged.state = merger.merge_states([&base.state, next, &merged.state]).into();
+        let findings = merger.findings;
+        (!findings.is_unspecified).then_some(())?;
+        merged.has_conflict |=
+            findings.is_refused || findings.schema_conflict_count + findings.row_conflict_count > 0;
+        merged.has_unified_object |= findings.has_unified_object || base.has_unified_object;
         Some(merged)
     }
 }

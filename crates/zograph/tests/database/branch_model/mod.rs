@@ -14,7 +14,7 @@ use std::{
 };
 
 use serde_json::json;
-use zograph::{ErrorCode, Runtime};
+use zograph::{Error, ErrorCode, Runtime};
 
 use self::{
     history::{Base, Commit, History},
@@ -131,6 +131,9 @@ impl Simulation {
             None => (self.history.find_base(head, other), other),
         };
         let Some(base) = base else { return };
+        if base.has_differing_side || !base.other_states.is_empty() {
+            return self.merge_with_ambiguous_base(branch, other, &base).await;
+        }
         let mut merger = Merger::new(resolution, is_revert, 0);
         let state =
             merger.merge_states([&base.state, self.get_state(source), self.get_state(head)]);
@@ -169,6 +172,41 @@ impl Simulation {
         if !dry_run {
             let parents = if is_revert { vec![head] } else { vec![head, other] };
             self.record_commit(branch, response.write.version, &parents, state.into()).await;
+        }
+    }
+
+    /// A merge whose base depends on an order is refused, unless all orders give it the same result.
+    async fn merge_with_ambiguous_base(
+        &mut self,
+        branch: &'static str,
+        source: usize,
+        base: &Base,
+    ) {
+        let (head, mut results) = (self.heads[branch], Vec::new());
+        for base in [&base.state].into_iter().chain(&base.other_states) {
+            let mut merger = Merger::new(Resolution::Fail, false, 0);
+            let state = merger.merge_states([base, self.get_state(source), self.get_state(head)]);
+            if merger.findings.is_unspecified {
+                return;
+            }
+            results.push(merger.find_error(&state).map_or(Ok(state), Err));
+        }
+        let Commit { branch: source_branch, version, .. } = self.history.commits[source];
+        let request = json!({"branch": branch, "source": source_branch, "source_version": version});
+        let result = self.harness.database.merge_branch(parse(request.clone())).await;
+        println!("{request} with {} results of the bases: {result:?}", results.len());
+        self.coverage.insert("base that depends on an order");
+        match result {
+            Ok(response) => {
+                let states = Vec::from_iter(results.into_iter().map(Result::unwrap));
+                let view = View::read(&self.harness, branch, response.write.version).await;
+                states.iter().for_each(|state| changes::assert_equal_views(&view, state));
+                let state = states[0].clone().into();
+                self.record_commit(branch, response.write.version, &[head, source], state).await;
+            }
+            Err(Error { code, .. }) => {
+                assert!(code == ErrorCode::Conflict || results.contains(&Err(code)), "{code:?}");
+            }
         }
     }
 
@@ -303,6 +341,7 @@ async fn small_histories_match_the_model() {
     }
     let expected = [
         "added on both sides",
+        "base that depends on an order",
         "conflict",
         "conflicting bases",
         "constraint violation",

@@ -17,6 +17,7 @@ mod forks;
 mod leftovers;
 mod lost_branches;
 mod merge_bases;
+mod merged_base_versions;
 mod merged_names;
 mod name_catalog;
 mod narrowed_pins;

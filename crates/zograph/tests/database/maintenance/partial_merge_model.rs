@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use zograph::ErrorCode;
 use zograph_commit::format::JOB_TREE;
 use zograph_table::KeyRange;
@@ -210,21 +210,21 @@ impl Model {
         }
     }
 
-    /// Returns the merged rows, or `None` if they depend on versions that may have expired.
-    fn merge_commits(&self, sides @ [target, source]: [usize; 2]) -> Option<[Row; KEY_COUNT]> {
+    /// Returns the merged rows, and the keys that may be refused because own commits have expired.
+    fn merge_commits(
+        &self,
+        sides @ [target, source]: [usize; 2],
+    ) -> ([Row; KEY_COUNT], Vec<usize>) {
         let bases = self.list_bases(&[target], source);
         let mut base = self.compute_base(&bases);
-        let mut retained_base = base;
+        let mut has_expired_commits = false;
         for sides in [sides, [source, target]] {
             self.verify_base(&mut base, &bases, sides);
-            if self.list_own_spans(sides).iter().all(|span| span[0] >= self.first_retained_index) {
-                self.verify_base(&mut retained_base, &bases, sides);
-            }
+            has_expired_commits |= self.list_own_merges(sides).len() > 1
+                && self.list_own_spans(sides).iter().any(|it| it[0] < self.first_retained_index);
         }
-        let [rows, other_rows] = [base, retained_base].map(|base| {
-            std::array::from_fn(|key| {
-                merge_row(base[key], sides.map(|it| self.commits[it].rows[key]))
-            })
+        let rows: [Row; KEY_COUNT] = std::array::from_fn(|key| {
+            merge_row(base[key], sides.map(|it| self.commits[it].rows[key]))
         });
         if self.list_own_spans([source, target]).is_empty()
             && !self.list_own_merges([source, target]).contains(&true)
@@ -234,7 +234,13 @@ impl Model {
                 pairs.all(|(row, old)| *row == old || matches!(row, Row::Ambiguous { .. }));
             assert!(is_kept, "a source without a change of its own changes {rows:?}");
         }
-        (rows == other_rows).then_some(rows)
+        let differ = |commits: &[usize], key: usize| {
+            commits
+                .iter()
+                .any(|it| self.commits[*it].rows[key] != self.commits[commits[0]].rows[key])
+        };
+        let keys = (0..KEY_COUNT).filter(|&key| differ(&bases, key) && differ(&sides, key));
+        (rows, keys.filter(|_| has_expired_commits).collect())
     }
 }
 
@@ -298,13 +304,34 @@ impl History {
         let (mask, takes_source) = (1 + self.draw_index(9).min(6), self.draw_index(2) == 0);
         let selected = Vec::from_iter((0..TABLES.len()).filter(|index| mask >> index & 1 == 1));
         let [commits, source_commits] = [target, source].map(|it| self.model.branches[it]);
+        let names = Vec::from_iter(selected.iter().map(|&index| TABLES[index]));
+        let take = if takes_source { "source" } else { "target" };
+        let mut request = json!({"branch": target, "source": source, "dry_run": true,
+                                 "tables": (names.len() < TABLES.len()).then_some(names)});
+        self.steps.push(format!("merge {request} {take}"));
+        let (database, steps) = (&self.process.database, &self.steps);
+        let conflicts = match database.merge_branch(parse(request.clone())).await {
+            Ok(_) => Vec::new(),
+            Err(error) if error.code == ErrorCode::Conflict => {
+                parse::<Vec<Json>>(error.get_details()["conflicts"].take())
+            }
+            Err(error) => panic!("{error:?} after {steps:#?}"),
+        };
+        // Only a resolution with its key applies to such a row.
+        let is_unknown = |it: &&Json| it["message"].as_str().unwrap().contains("unavailable");
+        let resolutions = conflicts.iter().filter(is_unknown);
+        let resolutions = Vec::from_iter(
+            resolutions.map(|it| json!({"table": it["table"], "key": it["key"], "take": take})),
+        );
         let (mut tables, mut conflict_count) = (self.model.get_tables(target), 0);
         for &index in &selected {
             let parents = [commits[index], source_commits[index]];
-            let Some(merged_rows) = self.model.merge_commits(parents) else { return };
+            let (merged_rows, unverified_keys) = self.model.merge_commits(parents);
             tables[index] = std::array::from_fn(|key| {
                 let sides = parents.map(|parent| self.model.commits[parent].rows[key]);
-                let is_conflict = matches!(merged_rows[key], Row::Ambiguous { .. });
+                let resolution = json!({"table": TABLES[index], "key": {"key": key}, "take": take});
+                let is_conflict = matches!(merged_rows[key], Row::Ambiguous { .. })
+                    || unverified_keys.contains(&key) && resolutions.contains(&resolution);
                 conflict_count += u64::from(is_conflict);
                 if is_conflict { sides[usize::from(takes_source)] } else { merged_rows[key] }
             });
@@ -317,21 +344,9 @@ impl History {
         });
         self.model.branches.insert(target, commits);
         self.model.open_spans.remove(target);
-        let names = Vec::from_iter(selected.iter().map(|&index| TABLES[index]));
-        let mut request = json!({"branch": target, "source": source, "dry_run": true,
-                                 "tables": (names.len() < TABLES.len()).then_some(names)});
-        self.steps.push(format!("merge {request} {takes_source}"));
-        let (database, steps) = (&self.process.database, &self.steps);
-        let reported_count = match database.merge_branch(parse(request.clone())).await {
-            Ok(_) => json!(0),
-            Err(error) if error.code == ErrorCode::Conflict => {
-                error.get_details()["total_count"].take()
-            }
-            Err(error) => panic!("{error:?} after {steps:#?}"),
-        };
-        assert_eq!(reported_count, conflict_count, "{steps:#?}");
+        assert_eq!(conflicts.len() as u64, conflict_count, "{conflicts:?} after {steps:#?}");
         request["dry_run"] = false.into();
-        request["on_conflict"] = if takes_source { "source" } else { "target" }.into();
+        (request["on_conflict"], request["resolutions"]) = (take.into(), resolutions.into());
         let response = database.merge_branch(parse(request)).await.unwrap();
         assert_eq!(response.resolved_conflict_count, conflict_count, "{steps:#?}");
         self.assert_rows(target).await;

@@ -11,8 +11,8 @@ use super::Base;
 use crate::branches::state::State;
 
 pub(in crate::branches) struct TableBases {
-    default: Base,
-    overrides: BTreeMap<TableId, Base>,
+    pub(super) default: Base,
+    pub(super) overrides: BTreeMap<TableId, Base>,
     /// It can lack the endpoints and the owner of a table, and have a name twice.
     pub(super) schema: Schema,
 }
@@ -35,13 +35,6 @@ impl TableBases {
     /// Lists the default first.
     pub(super) fn list_bases(&self) -> impl Iterator<Item = &Base> {
         [&self.default].into_iter().chain(self.overrides.values())
-    }
-
-    /// Returns these bases with `convert` applied to each. It must not change their schemas.
-    pub(super) fn map_bases(&self, convert: impl Fn(&Base) -> Base) -> Base {
-        let overrides = self.overrides.iter().map(|(id, base)| (*id, convert(base))).collect();
-        let (default, schema) = (convert(&self.default), self.schema.clone());
-        Base::ByTable(Arc::new(Self { default, overrides, schema }))
     }
 }
 

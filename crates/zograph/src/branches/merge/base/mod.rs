@@ -6,6 +6,7 @@
 //! a reference on which they conflict, and whatever depends on the order in which they are merged.
 
 mod by_table;
+mod definitions;
 mod disputes;
 mod opening;
 mod orders;
@@ -151,7 +152,7 @@ impl Base {
             Self::State(state) => &state.schema,
             Self::Merged(merged) => &merged.schema,
             Self::United(united) => &united.schema,
-            Self::Verified(verified) => verified.base.get_schema(),
+            Self::Verified(verified) => verified.get_schema(),
             Self::ByTable(bases) => &bases.schema,
         }
     }
@@ -162,7 +163,9 @@ impl Base {
             Self::State(_) => BTreeSet::new(),
             Self::Merged(merged) => merged.ambiguous_drops.clone(),
             Self::United(united) => united.ambiguous_drops.clone(),
-            Self::Verified(verified) => verified.base.list_ambiguous_drops(),
+            Self::Verified(verified) => {
+                &verified.base.list_ambiguous_drops() | &verified.ambiguous_drops
+            }
             Self::ByTable(bases) => {
                 let list_drops = |id| {
                     let drops = self.get_table_base(id).list_ambiguous_drops();

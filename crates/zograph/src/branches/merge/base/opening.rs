@@ -65,7 +65,13 @@ impl Database {
         let mut opener = BaseOpener { database: self, translator, opened_bases: BTreeMap::new() };
         let base =
             opener.open_base(state, slice::from_ref(other), common, Scope::default()).await?;
-        Ok(base.map(|base| base.with_verification(&MergeSides::new(self, sides))))
+        match base {
+            Some(base @ Base::State(_)) => Ok(Some(base)),
+            Some(base) => {
+                base.with_verification(&MergeSides::new(self, sides), translator).await.map(Some)
+            }
+            None => Ok(None),
+        }
     }
 }
 

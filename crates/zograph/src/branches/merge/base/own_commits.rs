@@ -12,6 +12,7 @@ use tokio::sync::OnceCell;
 use zograph_commit::{ErrorCode, Result, format::WriteRecord};
 use zograph_graph::{Identity, TableSchema};
 use zograph_store::boxed_future;
+use zograph_table::TreeId;
 
 use crate::{
     CommitKind, Database,
@@ -22,6 +23,7 @@ use crate::{
         table_ancestry::TableAncestry,
     },
     counts::split_result,
+    history::describe_commit,
 };
 
 /// Bounds the merges whose results are read, and the pairs of states that are opened.
@@ -55,6 +57,17 @@ pub(super) struct LogSummary {
     merges: Vec<(String, String)>,
     /// The branch of each run of commits other than merges, and the versions before and after it.
     spans: Vec<(String, [u64; 2])>,
+}
+
+/// The origin of the last write of a row in a side.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LastWrite {
+    /// A common ancestor, or a merge or fork of one. No own commit has changed the row since the side
+    /// has had all bases.
+    Common,
+    /// An own commit of mutations or a query.
+    Own,
+    Unknown,
 }
 
 /// Turns the error of a version or branch that is gone into `None`.
@@ -164,12 +177,16 @@ impl History {
         Ok(Some(summary))
     }
 
-    #[boxed_future]
-    pub(super) async fn may_have_resolved_conflict(&self, database: &Database) -> Result<bool> {
+    async fn may_have_resolved_conflict(&self, database: &Database) -> Result<bool> {
         let summary = self.summarize_log(database).await?;
-        let Some(summary) = summary.filter(|it| it.merge_count <= MAX_MERGE_COUNT) else {
-            return Ok(true);
-        };
+        Ok(summary.is_none_or(|summary| summary.merge_count > MAX_MERGE_COUNT)
+            || self.has_resolved_conflict(database).await?)
+    }
+
+    /// Examines only the first [`MAX_MERGE_COUNT`] merges.
+    #[boxed_future]
+    pub(super) async fn has_resolved_conflict(&self, database: &Database) -> Result<bool> {
+        let Some(summary) = self.summarize_log(database).await? else { return Ok(false) };
         let find_conflict = || async {
             for (name, write_id) in &summary.merges {
                 let record = database.get_branch(name)?.find_write(write_id).await;
@@ -180,6 +197,47 @@ impl History {
             Ok(false)
         };
         self.has_resolved_conflict.get_or_try_init(find_conflict).await.copied()
+    }
+
+    /// Classifies the last write of `key` in `tree` of `side`, whose own commits these are. It reads only
+    /// the version of the row and the log, which do not expire.
+    #[boxed_future]
+    pub(super) async fn classify_last_write(
+        &self,
+        database: &Database,
+        side: &State,
+        tree: TreeId,
+        key: &[u8],
+    ) -> Result<LastWrite> {
+        let (incarnation, cell) = (side.to_ancestor().0, side.snapshot.get(tree, key).await?);
+        let Some(range) = self.ranges.iter().find(|range| range.incarnation == incarnation) else {
+            return Ok(LastWrite::Common);
+        };
+        let version = cell.as_ref().map_or(side.snapshot.get_purged_version(tree), |it| it.version);
+        let version = version.max(incarnation.created_version);
+        if version <= range.after_version && range.after_version > incarnation.created_version {
+            return Ok(LastWrite::Common);
+        } else if cell.is_none() && version > incarnation.created_version {
+            // A tombstone of any earlier commit may have been dropped.
+            return Ok(LastWrite::Unknown);
+        }
+        let entry = database.get_branch(&incarnation.branch)?.read_log_entry(version).await?;
+        let commit = describe_commit(&incarnation.branch, entry)?;
+        let has_source = |range: &CommitRange| {
+            let is_creation = range.after_version == range.incarnation.created_version;
+            let versions = range.after_version + u64::from(!is_creation)..=range.last_version;
+            commit.source.as_ref() == Some(&range.incarnation.branch)
+                && commit.source_version.is_some_and(|version| versions.contains(&version))
+        };
+        Ok(match commit.kind {
+            CommitKind::Commit => LastWrite::Own,
+            CommitKind::Merge | CommitKind::PartialMerge | CommitKind::CreateBranch
+                if !self.ranges.iter().any(has_source) =>
+            {
+                LastWrite::Common
+            }
+            _ => LastWrite::Unknown,
+        })
     }
 
     /// Returns the states before and after each span, or `None` if some are unavailable.

@@ -2,27 +2,41 @@
 //!
 //! A side that has also merged earlier versions of a base can have got another value than the merge
 //! of the bases has. A later change to the latter would then look like no change, and be undone. So
-//! a value is ambiguous if a side had another one before its own commits changed it.
+//! a value is ambiguous if a side had another one before its own commits changed it. If those commits
+//! are unavailable, the value is unknown unless the side's present row rules that out.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use zograph_commit::Result;
-use zograph_graph::{ColumnSchema, Direction, TableId, TableSchema, Value};
+use zograph_graph::{
+    ColumnId, ColumnSchema, Direction, IdTranslator, Schema, TableId, TableSchema, Value,
+};
 use zograph_store::boxed_future;
 
-use super::{Base, KnownValues, own_commits::OwnCommits};
+use super::{
+    Base, KnownValues,
+    definitions::EarlierSchemas,
+    own_commits::{History, LastWrite, OwnCommits},
+};
 use crate::{
     Database,
     branches::{
-        merge::rows::{BaseValue, RowMerger},
+        merge::{
+            drops::DroppedItem,
+            rows::{BaseValue, RowMerger},
+        },
         state::State,
     },
     history::Revision,
 };
 
-/// A side with more own commits is not examined, because their log is read.
+/// More own commits of a side count as unavailable, because their log is read.
 const MAX_COMMIT_COUNT: u64 = 100_000;
 
 /// One row in the columns of a side. A column that a state lacks is `None`, and so is every column
@@ -31,17 +45,51 @@ type RowValues = Vec<Option<Value>>;
 
 /// The two sides of a merge or a diff.
 pub(super) struct MergeSides {
-    database: Database,
+    pub(super) database: Database,
     /// Each side with its own commits.
-    sides: [(State, OwnCommits); 2],
+    pub(super) sides: [(State, OwnCommits); 2],
     /// Whether a state descends from all merge bases of a table.
     descent_flags: Mutex<BTreeMap<(Revision, TableId), bool>>,
 }
 
-/// The merge of several bases, with further ambiguous values.
+/// The merge of several bases, with further ambiguous values and definitions.
 pub(in crate::branches) struct VerifiedBase {
     pub(super) base: Base,
-    sides: Arc<MergeSides>,
+    pub(super) sides: Arc<MergeSides>,
+    /// `None` if it is that of `base`.
+    pub(super) schema: Option<Schema>,
+    /// In addition to those of `base`.
+    pub(super) ambiguous_drops: BTreeSet<DroppedItem>,
+    /// The tables with a definition that is ambiguous only because own commits are unavailable.
+    pub(super) unverified_tables: BTreeSet<TableId>,
+}
+
+/// The own commits of one side in one table.
+pub(super) enum SideHistory {
+    /// A single merge has combined the bases themselves.
+    SingleMerge,
+    /// The states around its spans are open.
+    Available(Arc<History>),
+    /// `None` if not even the ranges of the commits are known.
+    Unavailable(Option<Arc<History>>),
+}
+
+/// How the own commits of a side have changed one value.
+pub(super) struct ValueChanges<'a> {
+    /// The side now differs from the base.
+    is_different: bool,
+    /// The state before each change, whether it had the table, and whether it differed from the base.
+    changes: Vec<(&'a State, bool, bool)>,
+}
+
+impl<'a> ValueChanges<'a> {
+    pub(super) fn new(is_different: bool) -> Self {
+        Self { is_different, changes: Vec::new() }
+    }
+
+    pub(super) fn add_change(&mut self, before: &'a State, has_table: bool, was_different: bool) {
+        self.changes.push((before, has_table, was_different));
+    }
 }
 
 impl MergeSides {
@@ -54,16 +102,51 @@ impl MergeSides {
 }
 
 impl Base {
-    /// Returns this base of `sides` with their verification.
-    pub(super) fn with_verification(&self, sides: &Arc<MergeSides>) -> Self {
-        match self {
-            Self::State(_) => self.clone(),
-            Self::ByTable(bases) => bases.map_bases(|base| base.with_verification(sides)),
-            base => {
-                let verified = VerifiedBase { base: base.clone(), sides: Arc::clone(sides) };
-                Self::Verified(Arc::new(verified))
-            }
+    /// Returns this base of `sides`, which have the IDs of `translator`, with their verification.
+    #[boxed_future]
+    pub(super) async fn with_verification(
+        &self,
+        sides: &Arc<MergeSides>,
+        translator: &IdTranslator,
+    ) -> Result<Self> {
+        let schemas = &mut EarlierSchemas { translator, schemas: BTreeMap::new() };
+        let Self::ByTable(bases) = self else {
+            return self.verify_tables(sides, self.list_table_ids(), schemas).await;
+        };
+        let (mut ids, mut overrides) = (bases.default.list_table_ids(), BTreeMap::new());
+        for (&id, base) in &bases.overrides {
+            ids.remove(&id);
+            overrides.insert(id, base.verify_tables(sides, [id].into(), schemas).await?);
         }
+        Ok(bases.default.verify_tables(sides, ids, schemas).await?.with_overrides(overrides))
+    }
+
+    /// Returns whether the definition of the table `id` may be ambiguous although only one side has
+    /// changed it.
+    pub(in crate::branches) fn is_definition_unverified(&self, id: TableId) -> bool {
+        matches!(self.get_table_base(id), Self::Verified(it) if it.unverified_tables.contains(&id))
+    }
+
+    /// Lists the tables of all merge bases, if there are several.
+    fn list_table_ids(&self) -> BTreeSet<TableId> {
+        let states = if matches!(self, Self::State(_)) { Vec::new() } else { self.list_states() };
+        states.iter().flat_map(|state| state.schema.list_tables()).map(|table| table.id).collect()
+    }
+
+    async fn verify_tables(
+        &self,
+        sides: &Arc<MergeSides>,
+        ids: BTreeSet<TableId>,
+        schemas: &mut EarlierSchemas<'_>,
+    ) -> Result<Self> {
+        if matches!(self, Self::State(_)) {
+            return Ok(self.clone());
+        }
+        let (base, sides) = (self.clone(), Arc::clone(sides));
+        let (schema, ambiguous_drops, unverified_tables) = Default::default();
+        let mut verified = VerifiedBase { base, sides, schema, ambiguous_drops, unverified_tables };
+        verified.verify_definitions(ids, schemas).await?;
+        Ok(Self::Verified(Arc::new(verified)))
     }
 }
 
@@ -110,7 +193,50 @@ async fn read_row(state: &State, table: &TableSchema, key: &[u8]) -> Result<RowV
     Ok(values)
 }
 
+fn decode_base_row(table: &TableSchema, key: &[u8], value: &BaseValue) -> Result<RowValues> {
+    Ok(match value.get_value() {
+        Some(value) => {
+            table.decode_row(Direction::Outgoing, key, value)?.into_iter().map(Some).collect()
+        }
+        None => vec![None; table.columns.len()],
+    })
+}
+
+/// Lists the columns of `table` that `side` has too, with their positions in both. The first column,
+/// which is part of the key, stands for the existence of the row.
+fn list_compared_columns(table: &TableSchema, side: &TableSchema) -> Vec<(usize, usize)> {
+    let indexes = table.key_column_count..table.columns.len();
+    let find_in_side =
+        |index: usize| Some((index, side.find_column_by_id(table.columns[index].id)?));
+    [(0, 0)].into_iter().chain(indexes.filter_map(find_in_side)).collect()
+}
+
+/// Returns `value`, the row `key` of `table`, with the further ambiguous `columns`. The first column of
+/// `table` stands for the whole row.
+fn mark_columns(
+    table: &Arc<TableSchema>,
+    key: &[u8],
+    value: BaseValue,
+    columns: &[ColumnId],
+) -> Result<BaseValue> {
+    if columns.contains(&table.columns[0].id) && !value.may_be_absent() {
+        return Ok(BaseValue::create_ambiguous(table));
+    }
+    let ids = table.get_value_columns().iter().map(|column| column.id);
+    if ids.clone().all(|id| !columns.contains(&id) || value.is_ambiguous(id)) {
+        return Ok(value);
+    }
+    let row = RowMerger::for_table(table).convert_row(Some(table), key, value.get_value())?;
+    let ids = ids.filter(|id| columns.contains(id) || value.is_ambiguous(*id)).collect();
+    let may_be_absent = value.may_be_absent();
+    Ok(row.map_or(value, |row| BaseValue::from_row(table, row, ids, may_be_absent)))
+}
+
 impl VerifiedBase {
+    pub(super) fn get_schema(&self) -> &Schema {
+        self.schema.as_ref().unwrap_or_else(|| self.base.get_schema())
+    }
+
     #[boxed_future]
     pub(super) async fn compute_value(
         &self,
@@ -118,9 +244,10 @@ impl VerifiedBase {
         key: &[u8],
         known: &mut KnownValues,
     ) -> Result<BaseValue> {
+        let table = self.get_schema().get_table_by_id(id)?;
         let [first, second] = self.sides.sides.each_ref().map(|side| side.0.get_value(id, key));
         let (mut value, first, second) =
-            futures::try_join!(self.base.compute_value(id, key, known), first, second)?;
+            futures::try_join!(self.compute_merged_value(table, key, known), first, second)?;
         let is_unchanged = [first, second].into_iter().all(|it| value == BaseValue::Known(it));
         if is_unchanged || value == BaseValue::Unknown {
             return Ok(value);
@@ -130,89 +257,179 @@ impl VerifiedBase {
         if try_join_all(reads).await?.windows(2).all(|pair| pair[0] == pair[1]) {
             return Ok(value);
         }
-        let table = self.base.get_schema().get_table_by_id(id)?;
-        for (side, commits) in &self.sides.sides {
-            value = self.compare_side(table, key, value, side, commits).await?;
+        let mut unverified_sides = Vec::new();
+        for (index, (side, commits)) in self.sides.sides.iter().enumerate() {
+            let Some(side_table) = side.find_table(id) else { continue };
+            match self.open_history(commits, side_table).await? {
+                SideHistory::SingleMerge => {}
+                SideHistory::Available(history) => {
+                    let columns = self.compare_side(table, key, &value, side, &history).await?;
+                    value = mark_columns(table, key, value, &columns)?;
+                }
+                SideHistory::Unavailable(history) => unverified_sides.push((index, history)),
+            }
+        }
+        for (index, history) in unverified_sides {
+            if self.may_have_had_other_row(table, key, &value, index, history).await? {
+                return Ok(BaseValue::Unknown);
+            }
         }
         Ok(value)
     }
 
-    /// Makes `value`, the row `key` of `table`, ambiguous where `side` had another before `commits`.
+    /// Returns the row `key` of `base` under `table`, which can have definitions that `base` lacks.
+    async fn compute_merged_value(
+        &self,
+        table: &Arc<TableSchema>,
+        key: &[u8],
+        known: &mut KnownValues,
+    ) -> Result<BaseValue> {
+        let Some(merged_table) = self.base.get_schema().find_table_by_id(table.id) else {
+            let mut values = Vec::new();
+            for state in self.base.list_states() {
+                if let Some(version) = state.schema.find_table_by_id(table.id) {
+                    values.push((version, BaseValue::Known(state.get_value(table.id, key).await?)));
+                }
+            }
+            return RowMerger::for_table(table).unite_bases(key, &values);
+        };
+        let value = self.base.compute_value(table.id, key, known).await?;
+        let added_columns = &table.columns[merged_table.columns.len()..];
+        mark_columns(table, key, value, &Vec::from_iter(added_columns.iter().map(|it| it.id)))
+    }
+
+    pub(super) async fn open_history(
+        &self,
+        commits: &OwnCommits,
+        table: &TableSchema,
+    ) -> Result<SideHistory> {
+        let database = &self.sides.database;
+        let Some(history) = commits.find_history(&table.identities).await? else {
+            return Ok(SideHistory::Unavailable(None));
+        };
+        if history.count_commits() <= MAX_COMMIT_COUNT {
+            if history.summarize_log(database).await?.is_some_and(|it| it.merge_count < 2) {
+                return Ok(SideHistory::SingleMerge);
+            } else if history.open_spans(database).await?.is_some() {
+                return Ok(SideHistory::Available(history));
+            }
+        }
+        Ok(SideHistory::Unavailable(Some(history)))
+    }
+
+    /// Lists the columns in which `side` differed from `value` before the commits of `history`.
     #[boxed_future]
     async fn compare_side(
         &self,
         table: &Arc<TableSchema>,
         key: &[u8],
-        value: BaseValue,
+        value: &BaseValue,
         side: &State,
-        commits: &OwnCommits,
-    ) -> Result<BaseValue> {
-        let Some(side_table) = side.find_table(table.id) else { return Ok(value) };
-        let database = &self.sides.database;
-        let history = commits.find_history(&side_table.identities).await?;
-        let Some(history) = history.filter(|it| it.count_commits() <= MAX_COMMIT_COUNT) else {
-            return Ok(value);
-        };
-        // A single merge has combined the bases themselves.
-        let summary = history.summarize_log(database).await?;
-        if summary.is_none_or(|summary| summary.merge_count < 2) {
-            return Ok(value);
-        }
-        let Some(spans) = history.open_spans(database).await? else { return Ok(value) };
-        let (span_table, mut changes) = (add_earlier_identities(side_table, spans), Vec::new());
+        history: &History,
+    ) -> Result<Vec<ColumnId>> {
+        let (side_table, base_row) =
+            (side.schema.get_table_by_id(table.id)?, decode_base_row(table, key, value)?);
+        let spans = history.open_spans(&self.sides.database).await?.unwrap_or_default();
+        let (span_table, mut row_changes) = (add_earlier_identities(side_table, spans), Vec::new());
         for states in spans {
             let [before, after] = states.each_ref().map(|it| read_row(it, &span_table, key));
             let (before, after) = futures::try_join!(before, after)?;
-            changes.extend((before != after).then_some((&states[0], before, after)));
+            row_changes.extend((before != after).then_some((&states[0], before, after)));
         }
-        changes.sort_by_key(|(state, ..)| state.to_ancestor().1.commit_count);
-
-        let merger = RowMerger::for_table(table);
-        let base_row = merger.convert_row(Some(table), key, value.get_value())?;
         let (side_row, mut columns) = (read_row(side, side_table, key).await?, Vec::new());
-        // The first column, which is part of the key, stands for the existence of the row.
-        for index in [0].into_iter().chain(table.key_column_count..table.columns.len()) {
-            let column_id = table.columns[index].id;
-            let side_index =
-                if index == 0 { Some(0) } else { side_table.find_column_by_id(column_id) };
-            let Some(side_index) = side_index else { continue };
+        for (index, side_index) in list_compared_columns(table, side_table) {
             let differs_from_base = |row: &RowValues| {
-                let (own, base) =
-                    (row[side_index].as_ref(), base_row.as_ref().map(|it| &it[index]));
-                match index {
-                    0 => own != base && !value.may_be_absent(),
-                    _ => own.zip(base).is_some_and(|(own, base)| own != base),
-                }
+                let (own, base) = (row[side_index].as_ref(), base_row[index].as_ref());
+                own != base && (index == 0 || own.and(base).is_some())
             };
-            let mut column_changes =
-                changes.iter().filter(|(_, before, after)| before[side_index] != after[side_index]);
-            let original_row = column_changes.clone().next().map_or(&side_row, |change| &change.1);
-            let mut is_different = differs_from_base(original_row);
-            // A change that precedes the merge of a base tells nothing about the merge of all.
-            while is_different && let Some((state, ..)) = column_changes.next() {
-                is_different = self.descends_from_bases(state, side_table).await?;
+            let mut changes = ValueChanges::new(differs_from_base(&side_row));
+            for (state, before, after) in &row_changes {
+                if before[side_index] != after[side_index] {
+                    let has_table =
+                        state.find_table_by_identities(&side_table.identities).is_some();
+                    changes.add_change(state, has_table, differs_from_base(before));
+                }
             }
-            // A resolution is a change too, and counts as one while the side differs from the base.
-            if is_different && differs_from_base(&side_row) {
-                is_different = !history.may_have_resolved_conflict(database).await?;
-            }
-            if is_different && index == 0 {
-                return Ok(BaseValue::create_ambiguous(table));
-            } else if is_different {
-                columns.push(column_id);
+            if self.had_other_value(history, side_table, changes).await? {
+                columns.push(table.columns[index].id);
             }
         }
-        Ok(match base_row.filter(|_| columns.iter().any(|id| !value.is_ambiguous(*id))) {
-            Some(row) => {
-                let ids = table.columns.iter().map(|column| column.id);
-                let ids = ids.filter(|id| columns.contains(id) || value.is_ambiguous(*id));
-                BaseValue::from_row(table, row, ids.collect(), value.may_be_absent())
-            }
-            None => value,
-        })
+        Ok(columns)
     }
 
-    /// Returns whether `state` has `table`, and every merge base is an ancestor of that.
+    /// Like [`Self::compare_side`], without the earlier versions of the side with `side_index`. Where the
+    /// bases disagree and the sides differ, that side may have kept the value of one base, or may have
+    /// written `value` itself.
+    #[boxed_future]
+    async fn may_have_had_other_row(
+        &self,
+        table: &TableSchema,
+        key: &[u8],
+        value: &BaseValue,
+        side_index: usize,
+        history: Option<Arc<History>>,
+    ) -> Result<bool> {
+        let [side, other] = [side_index, 1 - side_index].map(|index| &self.sides.sides[index].0);
+        let Some(tables) = side.find_table(table.id).zip(other.find_table(table.id)) else {
+            return Ok(false);
+        };
+        let (side_row, other_row) =
+            futures::try_join!(read_row(side, table, key), read_row(other, table, key))?;
+        let (base_row, mut versions) = (decode_base_row(table, key, value)?, Vec::new());
+        for state in self.base.list_states() {
+            if state.find_table(table.id).is_some() {
+                versions.push(read_row(state, table, key).await?);
+            }
+        }
+        let (database, tree) = (&self.sides.database, side.locate_rows(table.id).1);
+        let last_write = match history {
+            Some(history) => history.classify_last_write(database, side, tree, key).await?,
+            None => LastWrite::Unknown,
+        };
+        Ok(list_compared_columns(table, tables.0).into_iter().any(|(index, _)| {
+            let (id, own) = (table.columns[index].id, &side_row[index]);
+            let has_base_value = match index {
+                0 => !value.may_be_absent(),
+                _ => !value.is_ambiguous(id) && tables.1.find_column_by_id(id).is_some(),
+            };
+            let may_have_differed = match *own == base_row[index] {
+                true => last_write != LastWrite::Common,
+                // Only the tombstone of an own commit shows which value that commit has changed.
+                false if own.is_none() && last_write == LastWrite::Own => false,
+                false => {
+                    other_row[index] == base_row[index]
+                        && versions.iter().any(|version| version[index] == *own)
+                }
+            };
+            has_base_value
+                && may_have_differed
+                && *own != other_row[index]
+                && versions.windows(2).any(|pair| pair[0][index] != pair[1][index])
+        }))
+    }
+
+    /// Returns whether a side differed from the base once it had merged all bases, before `changes`.
+    pub(super) async fn had_other_value(
+        &self,
+        history: &History,
+        table: &TableSchema,
+        ValueChanges { is_different, mut changes }: ValueChanges<'_>,
+    ) -> Result<bool> {
+        changes.sort_by_key(|(state, ..)| state.to_ancestor().1.commit_count);
+        if !changes.first().map_or(is_different, |&(.., was_different)| was_different) {
+            return Ok(false);
+        }
+        // A change that precedes the merge of a base tells nothing about the merge of all.
+        for (state, has_table, _) in changes {
+            if !has_table || !self.descends_from_bases(state, table).await? {
+                return Ok(false);
+            }
+        }
+        // A resolution is a change too, and counts as one while the side differs from the base.
+        Ok(!is_different || !history.has_resolved_conflict(&self.sides.database).await?)
+    }
+
+    /// Returns whether every merge base is an ancestor of `state` in `table`.
     async fn descends_from_bases(&self, state: &State, table: &TableSchema) -> Result<bool> {
         let (flags, flag_key) = (&self.sides.descent_flags, (state.revision.clone(), table.id));
         if let Some(&is_descendant) = flags.lock().get(&flag_key) {
@@ -221,8 +438,7 @@ impl VerifiedBase {
         let states = Arc::from_iter(self.base.list_states().into_iter().chain([state]).cloned());
         let [_, base_commits] = OwnCommits::create_pair(&states, states.len() - 1);
         let missing = base_commits.find_history(&table.identities).await?;
-        let is_descendant = missing.is_some_and(|history| history.count_commits() == 0)
-            && state.find_table_by_identities(&table.identities).is_some();
+        let is_descendant = missing.is_some_and(|history| history.count_commits() == 0);
         flags.lock().insert(flag_key, is_descendant);
         Ok(is_descendant)
     }

@@ -1,0 +1,279 @@
+//! The verification of the schema of several merge bases, by the rules that `verification` has for rows.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use zograph_commit::Result;
+use zograph_graph::{
+    ColumnDefinition, ColumnId, IdTranslator, IndexState, Ownership, Schema, TableId, TableSchema,
+};
+use zograph_store::boxed_future;
+
+use super::{
+    own_commits::LastWrite,
+    schema::{AMBIGUOUS_NAME, AMBIGUOUS_OWNER, unite_schemas},
+    verification::{SideHistory, ValueChanges, VerifiedBase},
+};
+use crate::{
+    branches::{merge::drops::DroppedItem, state::State},
+    history::Revision,
+};
+
+/// A part of the definition of a table that a merge takes from one side.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Field {
+    Existence,
+    Name,
+    Owner,
+    Column(ColumnId),
+    /// The index of these columns.
+    Index(Vec<ColumnId>),
+}
+
+#[derive(PartialEq)]
+enum FieldValue<'a> {
+    Absent,
+    Present,
+    Name(&'a str),
+    Owner(Option<Ownership>),
+    Column(ColumnDefinition),
+}
+
+impl Field {
+    /// Returns `None` if `table` lacks the table or the columns that this field belongs to.
+    fn get_value<'a>(&self, table: Option<&'a TableSchema>) -> Option<FieldValue<'a>> {
+        let value = match self {
+            Self::Existence => table.map(|_| FieldValue::Present),
+            Self::Name => Some(FieldValue::Name(&table?.name)),
+            Self::Owner => Some(FieldValue::Owner(table?.owner)),
+            Self::Column(id) => {
+                let column = table?.columns.iter().find(|column| column.id == *id);
+                column.map(|column| FieldValue::Column(column.into()))
+            }
+            Self::Index(ids) => {
+                let table = table?;
+                ids.iter().all(|id| table.find_column_by_id(*id).is_some()).then_some(())?;
+                let mut indexes = table.indexes.iter().filter(|it| it.state == IndexState::Ready);
+                indexes.find(|index| index.columns == *ids).map(|it| FieldValue::Name(&it.name))
+            }
+        };
+        Some(value.unwrap_or(FieldValue::Absent))
+    }
+
+    /// Returns whether this field of `table`, a part of a base with `drops`, is ambiguous already.
+    fn is_ambiguous(&self, table: &TableSchema, drops: &BTreeSet<DroppedItem>) -> bool {
+        match (self, self.get_value(Some(table))) {
+            (Self::Existence, _) => drops.contains(&(table.id, None)),
+            (_, Some(FieldValue::Name(name))) => name == AMBIGUOUS_NAME,
+            (_, Some(FieldValue::Owner(owner))) => owner == AMBIGUOUS_OWNER,
+            (Self::Column(id), Some(FieldValue::Column(column))) => {
+                column.name == AMBIGUOUS_NAME || drops.contains(&(table.id, Some(*id)))
+            }
+            _ => false,
+        }
+    }
+
+    /// Makes this field of `table`, which has the ID `id`, ambiguous. `versions` are those of the
+    /// merge bases. The result keeps what any of them has.
+    fn mark_ambiguous(
+        &self,
+        (id, table): (TableId, &mut Option<TableSchema>),
+        versions: &[Option<&TableSchema>],
+        ambiguous_drops: &mut BTreeSet<DroppedItem>,
+    ) {
+        let mut versions = versions.iter().flatten().copied();
+        match (self, table) {
+            (Self::Existence, table) => {
+                ambiguous_drops.insert((id, None));
+                if table.is_none() {
+                    let schemas = versions.map(|it| Schema::from_tables(vec![it.clone().into()]));
+                    let united = schemas
+                        .reduce(|left, right| unite_schemas([&left, &right], ambiguous_drops));
+                    *table = united.and_then(|it| find_table(&it, id).cloned());
+                }
+            }
+            (_, None) => {}
+            (Self::Name, Some(table)) => table.name = AMBIGUOUS_NAME.into(),
+            (Self::Owner, Some(table)) => table.owner = AMBIGUOUS_OWNER,
+            (&Self::Column(column_id), Some(table)) => {
+                for version in versions.chain([&table.clone()]) {
+                    let Some(column) = version.columns.iter().find(|it| it.id == column_id) else {
+                        ambiguous_drops.insert((id, Some(column_id)));
+                        continue;
+                    };
+                    match table.columns.iter_mut().find(|it| it.id == column_id) {
+                        Some(own) if ColumnDefinition::from(&*own) == column.into() => {}
+                        Some(own) => own.name = AMBIGUOUS_NAME.into(),
+                        None => table.columns.push(column.clone()),
+                    }
+                }
+                table.dropped_column_ids.retain(|other| *other != column_id);
+            }
+            (Self::Index(ids), Some(table)) => {
+                if table.indexes.iter().all(|index| index.columns != *ids) {
+                    let index =
+                        versions.find_map(|it| it.indexes.iter().find(|it| it.columns == *ids));
+                    table.indexes.extend(index.cloned());
+                }
+                for index in table.indexes.iter_mut().filter(|index| index.columns == *ids) {
+                    index.name = AMBIGUOUS_NAME.into();
+                }
+            }
+        }
+    }
+}
+
+fn find_table(schema: &Schema, id: TableId) -> Option<&TableSchema> {
+    schema.find_table_by_id(id).map(|table| &**table)
+}
+
+/// Lists the fields in which two of the `versions` of one table differ.
+fn list_disputed_fields(versions: &[Option<&TableSchema>]) -> BTreeSet<Field> {
+    let mut fields = BTreeSet::from([Field::Existence, Field::Name, Field::Owner]);
+    for table in versions.iter().flatten() {
+        fields.extend(table.columns.iter().map(|column| Field::Column(column.id)));
+        fields.extend(table.indexes.iter().map(|index| Field::Index(index.columns.clone())));
+    }
+    fields.retain(|field| {
+        let values = Vec::from_iter(versions.iter().filter_map(|table| field.get_value(*table)));
+        values.windows(2).any(|pair| pair[0] != pair[1])
+    });
+    fields
+}
+
+/// One field of the table `id`, in which the merge bases disagree.
+struct Subject<'a> {
+    id: TableId,
+    field: &'a Field,
+    /// The table in the merge of the bases.
+    merged: Option<&'a TableSchema>,
+    /// The table in each base.
+    versions: &'a [Option<&'a TableSchema>],
+}
+
+/// How a side compared with the merge of the bases. The greater verdict of two sides prevails.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Equal,
+    /// The side's own commits are unavailable.
+    Unknown,
+    Different,
+}
+
+/// Gives the schemas of the sides' earlier versions the IDs of a merge, which it leaves unchanged.
+pub(super) struct EarlierSchemas<'a> {
+    pub(super) translator: &'a IdTranslator,
+    pub(super) schemas: BTreeMap<Revision, Arc<Schema>>,
+}
+
+impl EarlierSchemas<'_> {
+    fn translate_schema(&mut self, state: &State) -> Arc<Schema> {
+        let translate = || self.translator.clone().translate_schema(&state.schema).schema;
+        Arc::clone(self.schemas.entry(state.revision.clone()).or_insert_with(translate))
+    }
+}
+
+impl VerifiedBase {
+    /// Makes the definitions of the tables `ids` ambiguous where a side may have had others.
+    #[boxed_future]
+    pub(super) async fn verify_definitions(
+        &mut self,
+        ids: BTreeSet<TableId>,
+        earlier_schemas: &mut EarlierSchemas<'_>,
+    ) -> Result<()> {
+        for id in ids {
+            let states = self.base.list_states();
+            let versions = Vec::from_iter(states.iter().map(|state| state.find_table(id)));
+            if versions.windows(2).all(|pair| pair[0] == pair[1]) {
+                continue;
+            }
+            let (merged, drops) =
+                (find_table(self.base.get_schema(), id), self.base.list_ambiguous_drops());
+            let mut fields = Vec::new();
+            for field in list_disputed_fields(&versions) {
+                if merged.is_some_and(|table| field.is_ambiguous(table, &drops)) {
+                    continue;
+                }
+                let subject = Subject { id, field: &field, merged, versions: &versions };
+                let first = self.verify_field(&subject, 0, earlier_schemas).await?;
+                match first.max(self.verify_field(&subject, 1, earlier_schemas).await?) {
+                    Verdict::Equal => continue,
+                    Verdict::Unknown => drop(self.unverified_tables.insert(id)),
+                    Verdict::Different => {}
+                }
+                fields.push(field);
+            }
+            if fields.is_empty() {
+                continue;
+            }
+            let mut table = merged.cloned();
+            for field in fields {
+                field.mark_ambiguous((id, &mut table), &versions, &mut self.ambiguous_drops);
+            }
+            let others = self.get_schema().list_tables().iter().filter(|other| other.id != id);
+            let tables = others.cloned().chain(table.map(Arc::new)).collect();
+            self.schema = Some(Schema::from_tables(tables));
+        }
+        Ok(())
+    }
+
+    /// Compares the base with what the side with `side_index` had once it had merged all bases.
+    #[boxed_future]
+    async fn verify_field(
+        &self,
+        &Subject { id, field, merged, versions }: &Subject<'_>,
+        side_index: usize,
+        earlier_schemas: &mut EarlierSchemas<'_>,
+    ) -> Result<Verdict> {
+        let [(side, commits), (other, _)] =
+            [side_index, 1 - side_index].map(|index| &self.sides.sides[index]);
+        let tables = [merged, side.find_table(id), other.find_table(id)];
+        let table = tables[1].or(versions.iter().find_map(|table| *table));
+        let ([Some(base), Some(own), Some(other)], Some(table)) =
+            (tables.map(|table| field.get_value(table)), table)
+        else {
+            return Ok(Verdict::Equal);
+        };
+        if own == base && other == base {
+            return Ok(Verdict::Equal);
+        }
+        let database = &self.sides.database;
+        let history = match self.open_history(commits, table).await? {
+            SideHistory::SingleMerge => return Ok(Verdict::Equal),
+            SideHistory::Available(history) => history,
+            SideHistory::Unavailable(history) => {
+                let mut values = versions.iter().filter_map(|table| field.get_value(*table));
+                let (tree, key) = Schema::ROW_KEY;
+                // Two names of one index are no conflict.
+                let is_index_name = matches!(field, Field::Index(_))
+                    && ![&own, &other].contains(&&FieldValue::Absent);
+                let may_have_differed = match history {
+                    _ if is_index_name => false,
+                    _ if own != base => other == base && values.any(|value| value == own),
+                    Some(history) => {
+                        history.classify_last_write(database, side, tree, &key).await?
+                            != LastWrite::Common
+                    }
+                    None => true,
+                };
+                return Ok(if may_have_differed { Verdict::Unknown } else { Verdict::Equal });
+            }
+        };
+        let mut changes = ValueChanges::new(own != base);
+        for states in history.open_spans(database).await?.unwrap_or_default() {
+            let schemas = states.each_ref().map(|it| earlier_schemas.translate_schema(it));
+            let [before, after] = schemas.each_ref().map(|it| field.get_value(find_table(it, id)));
+            if before != after {
+                changes.add_change(
+                    &states[0],
+                    before.is_some(),
+                    before.is_some_and(|it| it != base),
+                );
+            }
+        }
+        let is_different = self.had_other_value(&history, table, changes).await?;
+        Ok(if is_different { Verdict::Different } else { Verdict::Equal })
+    }
+}

@@ -1,0 +1,181 @@
+//! Merges of two bases, if both sides have also merged an earlier version of one of them.
+
+use serde_json::{Value as Json, json};
+use zograph::{ErrorCode, Result};
+
+use super::fixture::{Cluster, EIGHT_DAYS, Process};
+use crate::harness::*;
+
+const SETUP: &str = "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, size INT64, path STRING);
+    CREATE INDEX by_path ON Note(path); CREATE (:File {path: 'a'}), (:Note {id: 1, size: 0, path: 'a'})";
+
+const SCHEMA_CHANGES: [&str; 6] = [
+    "ALTER TABLE Note RENAME TO Memo",
+    "ALTER TABLE Note RENAME size TO length",
+    "ALTER TABLE Note DROP size",
+    "DROP TABLE Note",
+    "CREATE INDEX ON Note(size)",
+    "DROP INDEX by_path",
+];
+const ROW_CHANGES: [&str; 3] =
+    ["MATCH (n:Note) SET n.size = 1", "MATCH (n:Note) DELETE n", "CREATE (:Note {id: 2})"];
+
+/// What makes the own commits of the sides unavailable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum History {
+    Retained,
+    Expired,
+    TooManyMerges,
+}
+
+const HISTORIES: [History; 3] = [History::Retained, History::Expired, History::TooManyMerges];
+
+async fn run_script(process: &Process, branch: &str, script: &str) -> u64 {
+    let mut version = 0;
+    for query in script.split(';') {
+        let request = parse(json!({"branch": branch, "query": query}));
+        version = process.database.query(request).await.unwrap().version;
+    }
+    version
+}
+
+async fn read_contents(process: &Process, branch: &str) -> (Json, Rows) {
+    let response = process.database.list_tables(parse(json!({"branch": branch}))).await.unwrap();
+    let tables = response.tables.into_iter().map(|it| json!([it.name, it.columns, it.indexes]));
+    (tables.collect(), process.dump(branch, None).await)
+}
+
+async fn merge_into_sides(process: &Process, source: &str) {
+    for branch in ["left", "right"] {
+        process.merge(source, branch, "fail").await.unwrap();
+    }
+}
+
+async fn create_branches() -> (Cluster, Process) {
+    let (cluster, process) = Cluster::create(1).await;
+    run_script(&process, "main", SETUP).await;
+    for branch in ["left", "right", "draft", "cleanup"] {
+        process.fork(branch, "main").await;
+    }
+    (cluster, process)
+}
+
+/// `draft` and `cleanup` make `change`, and `draft` reverts it. The sides merge each of the three commits,
+/// so they lack the change, which the merge of their two bases has.
+async fn merge_reverted_change(change: &str) -> (Cluster, Process) {
+    let (cluster, process) = create_branches().await;
+    let version = run_script(&process, "draft", change).await;
+    merge_into_sides(&process, "draft").await;
+    run_script(&process, "cleanup", change).await;
+    merge_into_sides(&process, "cleanup").await;
+    let request = json!({"branch": "draft", "version": version});
+    process.database.revert_commit(parse(request)).await.unwrap();
+    merge_into_sides(&process, "draft").await;
+    (cluster, process)
+}
+
+/// Returns a process that has cached no version.
+async fn extend_history(cluster: &Cluster, process: Process, history: History) -> Process {
+    for branch in ["left", "right"] {
+        let count = if history == History::TooManyMerges { 70 } else { 0 };
+        for size in 0..count {
+            process.commit(branch, json!([upsert_file(branch, size)])).await;
+            process.merge("main", branch, "fail").await.unwrap();
+        }
+        process.commit_fragment(branch, json!([upsert_file(branch, -1)])).await;
+        process.compact(json!({"branch": branch, "include_inherited": true})).await;
+    }
+    for _ in 0..if history == History::Expired { 2 } else { 0 } {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    cluster.start_process()
+}
+
+async fn send_merge(process: &Process, request: Json) -> Result<u64> {
+    Ok(process.database.merge_branch(parse(request)).await?.write.version)
+}
+
+async fn assert_conflicts_with_repetition(change: &str, history: History) {
+    let (cluster, process) = merge_reverted_change(change).await;
+    run_script(&process, "left", change).await;
+    let process = extend_history(&cluster, process, history).await;
+    process.merge("main", "left", "fail").await.unwrap();
+    let expected = read_contents(&process, "left").await;
+    for [source, target] in [["right", "left"], ["left", "right"]] {
+        let code = process.merge(source, target, "fail").await.err().map(|error| error.code);
+        assert_eq!(code, Some(ErrorCode::Conflict), "{change} into {target}, {history:?}");
+    }
+    let mut request = json!({"branch": "left", "source": "right", "on_conflict": "target"});
+    if history != History::Retained {
+        // It is unknown whether the conflict is real, so only an explicit resolution applies.
+        assert_error(
+            send_merge(&process, request.clone()).await,
+            ErrorCode::Conflict,
+            "unavailable",
+        );
+        request["resolutions"] = match ROW_CHANGES.contains(&change) {
+            true => json!(
+                [1, 2].map(|id| json!({"table": "Note", "key": {"id": id}, "take": "target"}))
+            ),
+            false => json!([{"table": "Note", "take": "target"}]),
+        };
+    }
+    process.diff(json!({"from_branch": "left", "to_branch": "right", "merge_base": true})).await;
+    send_merge(&process, request).await.unwrap();
+    process.commit("left", json!([delete_file("right")])).await;
+    assert_eq!(read_contents(&process, "left").await, expected, "{change}, {history:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_repeated_schema_change() {
+    for (change, history) in SCHEMA_CHANGES.iter().flat_map(|it| HISTORIES.map(|other| (it, other)))
+    {
+        assert_conflicts_with_repetition(change, history).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_repeated_row_change() {
+    for (change, history) in ROW_CHANGES.iter().flat_map(|it| HISTORIES.map(|other| (it, other))) {
+        assert_conflicts_with_repetition(change, history).await;
+    }
+}
+
+/// The merge of the bases lacks the table or the column, which both sides have.
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_write_to_an_object_whose_drop_was_reverted() {
+    for (drop, change) in [(SCHEMA_CHANGES[3], ROW_CHANGES[1]), (SCHEMA_CHANGES[2], ROW_CHANGES[0])]
+    {
+        let (_cluster, process) = merge_reverted_change(drop).await;
+        run_script(&process, "left", change).await;
+        let expected = read_contents(&process, "left").await;
+        _ = process.merge("right", "left", "fail").await;
+        assert_eq!(read_contents(&process, "left").await, expected, "{change}");
+    }
+}
+
+/// No base has undone a change, so the sides had the merge of the bases.
+#[tokio::test(start_paused = true)]
+async fn ordinary_changes_after_two_bases_merge_without_the_own_commits() {
+    for history in HISTORIES {
+        let (cluster, process) = create_branches().await;
+        for (source, script) in [
+            ("draft", "MATCH (n:Note) SET n.size = 1; CREATE (:Note {id: 2})"),
+            ("cleanup", "CREATE (:Note {id: 3}); ALTER TABLE File RENAME owner TO author"),
+            ("draft", "CREATE (:Note {id: 4, size: 4})"),
+        ] {
+            run_script(&process, source, script).await;
+            merge_into_sides(&process, source).await;
+        }
+        let script = "MATCH (n:Note {id: 1}) SET n.size = 2; MATCH (n:Note {id: 2}) DELETE n;
+            ALTER TABLE File RENAME author TO writer";
+        run_script(&process, "left", script).await;
+        run_script(&process, "right", "MATCH (n:Note {id: 3}) SET n.size = 3").await;
+        let process = extend_history(&cluster, process, history).await;
+        process.merge("left", "right", "fail").await.unwrap();
+        let rows = process.dump("right", None).await.into_iter().filter(|it| it.0.0 == "Note");
+        let sizes = Json::from_iter(rows.map(|(_, row)| row["size"].clone()));
+        assert_eq!(sizes, json!([2, 3, 4]), "{history:?}");
+    }
+}

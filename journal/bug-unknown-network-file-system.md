@@ -6,9 +6,12 @@
 
 **Fix.** It has a list of local types instead, as it had for FUSE. That list includes the directories that a host shares with its virtual machine.
 
-**Cost.** A rare local file system is refused, and the error names its type.
+Without the mount table of Linux, every directory was still accepted. `statfs` now decides there: by the flag `MNT_LOCAL` on macOS and FreeBSD, which was only
+type-checked for macOS, and by the type's number on Linux without `/proc`.
 
-**Limits.** Only Linux has the mount table, and a virtual machine cannot see what its host has mounted. The start-up check of a bucket has a like
+**Cost.** A rare local file system is refused, and the error names its type. Other systems than these three refuse every directory.
+
+**Limits.** A virtual machine cannot see what its host has mounted, and refusing all shared directories would refuse every bind mount of Docker Desktop and WSL. The start-up check of a bucket has a like
 limit: a store that ignores one condition in N answers a check of fewer puts exactly as a correct store does, so no finite check refuses every such store.
 
-**Test.** `the_innermost_and_topmost_mount_decides`.
+**Test.** `the_innermost_and_topmost_mount_decides`, `statfs_decides_without_a_mount_table`. `a_network_file_system_that_the_host_has_mounted_is_refused` is expected to fail.

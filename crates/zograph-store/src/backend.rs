@@ -73,7 +73,8 @@ pub struct ListPage {
     pub objects: Vec<ObjectInfo>,
     /// Whether more keys may follow.
     pub is_truncated: bool,
-    /// Set if the page is empty and truncated, which S3 allows. See [`Backend::continue_listing`].
+    /// Set if the page is empty and truncated, which S3 allows, or if it makes the next page cheaper.
+    /// See [`Backend::continue_listing`].
     pub continuation_token: Option<String>,
 }
 
@@ -132,7 +133,7 @@ pub trait Backend: Send + Sync + 'static {
         limit: usize,
     ) -> Result<ListPage>;
 
-    /// Like `list_page`, for the page after an empty one that had `continuation_token`.
+    /// Like `list_page`, for the page after one that had `continuation_token`.
     async fn continue_listing(
         &self,
         prefix: &str,

@@ -10,7 +10,17 @@ use crate::boxed_future;
 use crate::key::check_prefix;
 use crate::namespace::restore_prefix;
 use crate::store::Shared;
-use crate::{ObjectInfo, Result, Store, StoreError};
+use crate::{ListPage, ObjectInfo, Result, Store, StoreError};
+
+/// Where an ordered listing continues.
+struct Cursor {
+    prefix: String,
+    /// A key of the backend.
+    start_after: Option<String>,
+    token: Option<String>,
+    /// The keys that are still to be listed.
+    limit: usize,
+}
 
 impl Store {
     /// Lists every key that starts with `prefix`, in ascending order. It is never partial.
@@ -34,36 +44,46 @@ impl Store {
         if let Some(pages) = self.scan_unordered(prefix) {
             return select_first_objects(pages, start_after, limit).await;
         }
-        let Shared { backend, lists, .. } = &*self.shared;
-        let stored_prefix = &*self.resolve_key(prefix);
-        let start_after = start_after.map(|key| self.resolve_key(key));
-        let mut objects: Vec<ObjectInfo> = Vec::new();
-        let mut token: Option<String> = None;
-        while objects.len() < limit {
-            let cursor =
-                objects.last().map(|object| object.key.as_str()).or(start_after.as_deref());
-            let page_limit = MAX_KEYS_PER_REQUEST.min(limit - objects.len());
-            let page = lists
-                .send_reliably(prefix, &0.into(), || match &token {
-                    Some(token) => {
-                        backend.continue_listing(stored_prefix, cursor, page_limit, token)
-                    }
-                    None => backend.list_page(stored_prefix, cursor, page_limit),
-                })
-                .await?;
-            if token.is_some() && page.continuation_token == token {
-                return Err(StoreError::configuration(format!(
-                    "the listing of {prefix:?} does not advance: the store repeats its continuation token"
-                )));
-            }
-            token = page.continuation_token;
-            objects.extend(page.objects);
-            if !page.is_truncated {
-                break;
-            }
+        self.scan_ordered(prefix, start_after, limit).try_concat().await
+    }
+
+    /// Streams the pages of [`Store::list_page`], if [`Store::scan_unordered`] is not available. A page
+    /// may be empty.
+    pub fn scan_ordered(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+    ) -> BoxStream<'_, Result<Vec<ObjectInfo>>> {
+        let start_after = start_after.map(|key| self.resolve_key(key).into_owned());
+        let cursor = Cursor { prefix: prefix.to_owned(), start_after, token: None, limit };
+        stream::try_unfold(cursor, |cursor| self.read_ordered_page(cursor)).boxed()
+    }
+
+    async fn read_ordered_page(&self, cursor: Cursor) -> Result<Option<(Vec<ObjectInfo>, Cursor)>> {
+        let Cursor { prefix, start_after, token, limit } = cursor;
+        if limit == 0 {
+            return Ok(None);
         }
-        restore_prefix(&mut objects, stored_prefix, prefix);
-        Ok(objects)
+        check_prefix(&prefix)?;
+        let Shared { backend, lists, .. } = &*self.shared;
+        let stored_prefix = &self.resolve_key(&prefix).into_owned();
+        let (last_key, page_limit) = (start_after.as_deref(), MAX_KEYS_PER_REQUEST.min(limit));
+        let ListPage { mut objects, is_truncated, continuation_token } = lists
+            .send_reliably(&prefix, &0.into(), || match &token {
+                Some(token) => backend.continue_listing(stored_prefix, last_key, page_limit, token),
+                None => backend.list_page(stored_prefix, last_key, page_limit),
+            })
+            .await?;
+        if token.is_some() && continuation_token == token {
+            return Err(StoreError::configuration(format!(
+                "the listing of {prefix:?} does not advance: the store repeats its continuation token"
+            )));
+        }
+        let start_after = objects.last().map(|object| object.key.clone()).or(start_after);
+        let limit = if is_truncated { limit.saturating_sub(objects.len()) } else { 0 };
+        restore_prefix(&mut objects, stored_prefix, &prefix);
+        Ok(Some((objects, Cursor { prefix, start_after, token: continuation_token, limit })))
     }
 
     /// Streams the keys that start with `prefix` in no order, or returns `None` if the store lists

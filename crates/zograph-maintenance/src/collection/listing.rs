@@ -39,7 +39,7 @@ pub(crate) fn scan_pages<'a>(
         let scan = |shard: u32| {
             let prefix = format!("{prefix}{shard:x}/");
             let start_after = min_name.as_ref().map(|name| format!("{prefix}{name}"));
-            scan_shard(store, prefix, start_after, PAGE_INTERVAL, is_recent)
+            scan_shard(store, prefix, start_after, is_recent)
         };
         Ok(stream::select_all((0..SHARD_COUNT).map(scan)).boxed())
     };
@@ -51,23 +51,20 @@ pub(crate) fn scan_all_pages(
     store: &Store,
     prefix: String,
 ) -> BoxStream<'_, Result<Vec<ObjectInfo>>> {
-    match store.scan_unordered(&prefix) {
-        Some(pages) => pages.err_into().boxed(),
-        None => scan_shard(store, prefix, None, Duration::ZERO, |_| false),
-    }
+    let pages = store.scan_unordered(&prefix);
+    pages.unwrap_or_else(|| store.scan_ordered(&prefix, None, usize::MAX)).err_into().boxed()
 }
 
 fn scan_shard<'a>(
     store: &'a Store,
     prefix: String,
     start_after: Option<String>,
-    page_interval: Duration,
     is_recent: impl Fn(&[ObjectInfo]) -> bool + Copy + Send + Sync + 'a,
 ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
     let read_page = move |cursor: Option<(String, Option<String>, bool)>| async move {
         let Some((prefix, start_after, is_first_page)) = cursor else { return Ok(None) };
         if !is_first_page {
-            sleep(page_interval).await;
+            sleep(PAGE_INTERVAL).await;
         }
         let page = store.list_page(&prefix, start_after.as_deref(), PAGE_LENGTH).await?;
         let last = page.last().filter(|_| page.len() == PAGE_LENGTH && !is_recent(&page));

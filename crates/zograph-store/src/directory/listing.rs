@@ -8,22 +8,34 @@ use crate::key::is_valid_key;
 use crate::runtime::convert_to_unix_ms;
 use crate::{ListPage, ObjectInfo};
 
-/// Lists the first `limit` keys above `start_after` that start with `prefix`.
+/// No key has this character.
+const SEPARATOR: char = '\n';
+
+/// Lists the first `limit` keys above `start_after` that start with `prefix`. `token` is that of the
+/// previous page: the entries that the walk has read and not yet visited, so no directory is read twice.
 pub(super) fn list_page(
     root: &Path,
     prefix: &str,
     start_after: &str,
     limit: usize,
+    token: Option<String>,
 ) -> io::Result<ListPage> {
     let mut objects = Vec::new();
     // A stack whose top is the smallest entry. A directory ends with `/`, and so sorts exactly
     // where its keys do.
-    let mut pending = vec![prefix[..prefix.rfind('/').map_or(0, |index| index + 1)].to_owned()];
-    while let Some(key) = pending.pop() {
-        let result = if key.is_empty() || key.ends_with('/') {
-            list_children(root, &key, prefix, start_after).map(|children| pending.extend(children))
-        } else if objects.len() == limit {
-            return Ok(ListPage { objects, is_truncated: true, continuation_token: None });
+    let first_directory = &prefix[..prefix.rfind('/').map_or(0, |index| index + 1)];
+    let mut pending = token.unwrap_or_else(|| format!("{SEPARATOR}{first_directory}"));
+    while let Some(index) = pending.rfind(SEPARATOR) {
+        let is_directory = pending.ends_with(['/', SEPARATOR]);
+        if !is_directory && objects.len() == limit {
+            return Ok(ListPage { objects, is_truncated: true, continuation_token: Some(pending) });
+        }
+        let key = pending.drain(index..).skip(1).collect::<String>();
+        let result = if is_directory {
+            let children = list_children(root, &key, prefix, start_after);
+            children.map(|children| {
+                pending.extend(children.iter().map(|it| format!("{SEPARATOR}{it}")))
+            })
         } else {
             read_object_info(root, key).map(|object| objects.push(object))
         };
@@ -75,34 +87,26 @@ fn read_object_info(root: &Path, key: String) -> io::Result<ObjectInfo> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
-    use tokio::time::Instant;
+    use futures::TryStreamExt;
 
     use super::*;
+    use crate::{Runtime, Store, StoreOptions};
 
-    /// Returns the shortest of 50 listings of the first key among `file_count`.
-    fn measure_first_page(file_count: usize) -> Duration {
+    /// A file that is created during a listing shows whether a later page reads its directory again.
+    #[tokio::test]
+    async fn a_listing_reads_each_directory_once() {
         let root = tempfile::tempdir().unwrap();
-        for index in 0..file_count {
-            fs::write(root.path().join(index.to_string()), "").unwrap();
+        let (path, options) = (root.path().to_str().unwrap(), StoreOptions::default());
+        let store = Store::open(path, &options, Runtime::system()).await.unwrap();
+        let keys = Vec::from_iter((0..2500).map(|index| format!("a/{}/{index:04}", index / 2100)));
+        for key in &keys {
+            fs::create_dir_all(root.path().join(&key[..3])).unwrap();
+            fs::write(root.path().join(key), "").unwrap();
         }
-        let measure_listing = |_| {
-            let start = Instant::now();
-            assert_eq!(list_page(root.path(), "", "", 1).unwrap().objects.len(), 1);
-            start.elapsed()
-        };
-        (0..50).map(measure_listing).min().unwrap()
-    }
-
-    /// A known issue: each page reads and sorts the whole directory.
-    #[test]
-    #[should_panic(expected = "depends on the size of the directory")]
-    fn cost_of_a_page_is_independent_of_the_size_of_its_directory() {
-        let [small, large] = [2, 4000].map(measure_first_page);
-        assert!(
-            large < small * 10,
-            "the time of a page depends on the size of the directory: {small:?}, {large:?}"
-        );
+        let mut pages = store.scan_ordered("a/", None, usize::MAX);
+        let mut objects = pages.try_next().await.unwrap().unwrap();
+        fs::write(root.path().join("a/0/later"), "").unwrap();
+        objects.extend(pages.try_concat().await.unwrap());
+        assert_eq!(Vec::from_iter(objects.into_iter().map(|object| object.key)), keys);
     }
 }

@@ -86,6 +86,22 @@ impl DirectoryBackend {
         Ok(output)
     }
 
+    async fn read_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+        token: Option<String>,
+    ) -> Result<ListPage> {
+        check_prefix(prefix)?;
+        let start_after = start_after.unwrap_or_default().to_owned();
+        self.run_clocked_operation(prefix, move |files, prefix| {
+            let page = listing::list_page(&files.root, prefix, &start_after, limit, token)?;
+            files.check_root().map(|()| page)
+        })
+        .await
+    }
+
     async fn write_object(&self, key: &str, bytes: Bytes, condition: Condition) -> Result<bool> {
         check_key(key)?;
         self.run_clocked_operation(key, move |files, key| {
@@ -143,13 +159,17 @@ impl Backend for DirectoryBackend {
         start_after: Option<&str>,
         limit: usize,
     ) -> Result<ListPage> {
-        check_prefix(prefix)?;
-        let start_after = start_after.unwrap_or_default().to_owned();
-        self.run_clocked_operation(prefix, move |files, prefix| {
-            let page = listing::list_page(&files.root, prefix, &start_after, limit)?;
-            files.check_root().map(|()| page)
-        })
-        .await
+        self.read_page(prefix, start_after, limit, None).await
+    }
+
+    async fn continue_listing(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        limit: usize,
+        continuation_token: &str,
+    ) -> Result<ListPage> {
+        self.read_page(prefix, start_after, limit, Some(continuation_token.to_owned())).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<()> {

@@ -15,6 +15,7 @@
 mod archive;
 mod continuity;
 mod deferral;
+mod deleted_files;
 mod expiry;
 mod finalization;
 mod foreign_files;
@@ -35,7 +36,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use zograph_commit::format::{Bounds, LogState, NameState, StoredHead};
+use zograph_commit::format::{Bounds, LogState, NameEntry, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
     Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
@@ -216,11 +217,15 @@ pub(crate) fn format_file_prefix(owner: OwnerId) -> String {
     format!("data/{owner}/")
 }
 
+fn is_deleted_with_all_versions(entry: &NameEntry) -> bool {
+    matches!(entry.state, NameState::Deleted { min_version: 0, .. })
+}
+
 /// The names that the inventory needs besides those of the pins. A deleted branch that retains all
 /// its versions is not among them: it keeps all its pins, and those stand for its ancestors.
 async fn list_names(node: &Node) -> Result<BTreeSet<String>> {
     let mut entries = node.select_names(NameSelection::Unarchived).await?;
-    entries.retain(|entry| !matches!(entry.state, NameState::Deleted { min_version: 0, .. }));
+    entries.retain(|entry| !is_deleted_with_all_versions(entry));
     Ok(entries.into_iter().map(|entry| entry.name).collect())
 }
 

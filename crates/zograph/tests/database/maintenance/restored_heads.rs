@@ -165,19 +165,29 @@ async fn collections_and_backups_keep_the_files_of_a_fork_whose_pin_a_restore_ha
     }
 }
 
-/// A known issue: a collection reads no deleted branch within its retention.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deleted fork is unreadable")]
 async fn a_deleted_fork_whose_pin_a_restore_has_lost_stays_readable_within_its_retention() {
     let cluster = lose_pin_of_fork("main", true).await;
     let process = cluster.start_process();
     process.collect_all().await;
     process.set_retention("work", 365 * 86_400).await;
     let version = process.delete_branch("work").await - 1;
+    // With these names, the second and the third collection read the stored index of deleted branches.
+    for name in (0..10).map(|index| format!("other-{index}")) {
+        process.fork(&name, "main").await;
+        process.set_retention(&name, 365 * 86_400).await;
+        process.delete_branch(&name).await;
+    }
     replace_and_collect_files(&cluster, "main", json!({"all_branches": true})).await;
     let scan = json!({"op": "scan", "table": "File"});
     let request = json!({"branch": "work", "version": version, "requests": [scan]});
-    cluster.start_process().read(request).await.expect("the deleted fork is unreadable");
+    let copy = cluster.create_empty_store();
+    try_backup(&cluster, &copy).await.unwrap();
+    replace_and_collect_files(&cluster, "main", json!({"all_branches": false})).await;
+    try_backup(&cluster, &copy).await.unwrap();
+    for store in [cluster, copy] {
+        store.start_process().read(request.clone()).await.expect("the deleted fork is unreadable");
+    }
 }
 
 #[tokio::test(start_paused = true)]

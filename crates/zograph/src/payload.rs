@@ -87,6 +87,11 @@ pub(crate) fn decode_payload<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T
     postcard::from_bytes(body).map_err(reject_payload)
 }
 
+/// Like [`decode_payload`], and also returns the bytes that follow the value.
+pub(crate) fn split_payload<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(body).map_err(reject_payload)
+}
+
 fn reject_payload(error: impl std::fmt::Display) -> Error {
     Error::new(ErrorCode::InvalidRequest, format!("cannot decode the request: {error}"))
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, MAX_CONCURRENT_BRANCHES, PinHolder, Result, Transaction};
@@ -20,11 +21,17 @@ use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
     forwarding::decode_json,
     history::{CommitDetails, describe_commit, read_log_entries},
+    write::WriteOptions,
 };
 
 /// A checked deletion is tried again after a concurrent commit or deletion that leaves it merged.
 const MAX_ATTEMPT_COUNT: usize = 3;
 const LOG_PAGE_LENGTH: usize = 100;
+
+/// One of these follows the payload of a deletion, and becomes its stored result. The digest omits
+/// `force`, so that a resend replays on a server of any release. Earlier ones store no mode.
+const FORCED_MODE: &[u8] = b"forced";
+const CHECKED_MODE: &[u8] = b"checked";
 
 /// The branches in which a commit counts as merged.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -82,7 +89,7 @@ impl Database {
         );
         if force {
             let payload = Payload::Delete { expected_version, expected_fence: None };
-            return Ok(self.submit_payload(&options, &payload).await?.0);
+            return self.submit_deletion(&options, &payload, FORCED_MODE).await;
         }
         options.validate()?;
         let mut attempt_count = 0;
@@ -90,14 +97,29 @@ impl Database {
             attempt_count += 1;
             let payload = match self.prepare_deletion(&branch, expected_version, targets).await {
                 Ok(payload) => payload,
-                Err(error) => return Ok(self.replay_or_refuse(&options, error).await?.0),
+                Err(error) => {
+                    return check_replayed_mode(
+                        self.replay_or_refuse(&options, error).await?,
+                        CHECKED_MODE,
+                    );
+                }
             };
-            match self.submit_payload(&options, &payload).await {
+            match self.submit_deletion(&options, &payload, CHECKED_MODE).await {
                 Err(error)
                     if error.code == ErrorCode::Conflict && attempt_count < MAX_ATTEMPT_COUNT => {}
-                outcome => return Ok(outcome?.0),
+                outcome => return outcome,
             }
         }
+    }
+
+    async fn submit_deletion(
+        &self,
+        options: &WriteOptions,
+        payload: &Payload,
+        mode: &[u8],
+    ) -> Result<WriteResponse> {
+        let payload = [&payload.encode(), mode].concat().into();
+        check_replayed_mode(self.submit_write(options.clone(), payload).await?, mode)
     }
 
     /// Returns a deletion that the committer refuses if the check has become outdated: by a commit,
@@ -299,6 +321,21 @@ async fn is_merged(
         }
     }
     Ok(false)
+}
+
+fn check_replayed_mode(
+    (response, result): (WriteResponse, Bytes),
+    mode: &[u8],
+) -> Result<WriteResponse> {
+    if result.is_empty() || result == mode {
+        return Ok(response);
+    }
+    let WriteResponse { write_id, version, .. } = response;
+    let message = format!(
+        "write_id {write_id:?} committed a deletion with another value of `force` at version {version}"
+    );
+    let details = serde_json::json!({ "write_id": write_id, "version": version });
+    Err(Error::new(ErrorCode::WriteIdReused, message).with_details(details))
 }
 
 fn create_unmerged_error(state: &State) -> Error {

@@ -43,7 +43,7 @@ use zograph_store::boxed_future;
 use crate::{
     Database, Metadata, WriteResponse,
     counts::attach_counts,
-    payload::{PayloadKind, decode_payload},
+    payload::{PayloadKind, split_payload},
     rebase::ChangeSet,
     write::WriteOptions,
 };
@@ -81,10 +81,12 @@ impl Payload {
 /// Evaluates a payload of this module, given without its first byte.
 #[boxed_future]
 pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> Result<Bytes> {
-    match decode_payload(&payload)? {
+    let (decoded, suffix) = split_payload(&payload)?;
+    match decoded {
         Payload::Create { branch, fork } => lifecycle::create_branch(&branch, fork, transaction)?,
         Payload::Delete { expected_version, expected_fence } => {
             deletion::delete_branch(expected_version, expected_fence, transaction).await?;
+            return Ok(Bytes::copy_from_slice(suffix));
         }
         Payload::Restore { adoption, expected_version } => {
             lifecycle::restore_version(adoption, expected_version, transaction).await?;

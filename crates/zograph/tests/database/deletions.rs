@@ -317,3 +317,20 @@ async fn a_later_expiring_branch_of_the_same_name_does_not_count_as_the_origin_o
     harness.fork("agent", "review").await;
     assert_eq!(collect_expired(&harness, false).await, json!([["review"], []]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_with_another_value_of_force_is_no_replay() {
+    let harness = Harness::create(1).await;
+    let delete = |branch, force| {
+        let request = json!({"branch": branch, "force": force, "write_id": "deletion"});
+        harness.database.delete_branch(parse(request))
+    };
+    fork_and_commit(&harness, "unmerged", "main").await;
+    delete("unmerged", true).await.unwrap();
+    assert!(delete("unmerged", true).await.unwrap().replayed);
+    assert_error(delete("unmerged", false).await, ErrorCode::WriteIdReused, "`force`");
+    harness.fork("merged", "main").await;
+    delete("merged", false).await.unwrap();
+    assert!(delete("merged", false).await.unwrap().replayed);
+    assert_error(delete("merged", true).await, ErrorCode::WriteIdReused, "`force`");
+}

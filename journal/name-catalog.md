@@ -74,7 +74,6 @@ The fourth row also has the concurrent release of pins. What still differs from 
 - `main` is swept last, since the updates of the catalog leave duplicate intents.
 - Collecting a name cost about 110 requests; [finalization.md](finalization.md) has the fix.
 - `verify --all-branches` lists all heads and markers and reads every name, because it is the check of the catalog.
-- A name stays active if its committer is killed after the last collection that had work for it, because only a vacant head is deactivated.
 
 ## A head that is put back
 

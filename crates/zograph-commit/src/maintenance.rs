@@ -125,6 +125,11 @@ impl Branch {
         Ok(time_ms.clamp(state.time_ms, state.time_ms.saturating_add(MAX_PUBLICATION_DELAY_MS)))
     }
 
+    /// Sends a request without an effect, which takes the role over if the committer does not answer.
+    pub async fn replace_silent_committer(&self) -> Result<()> {
+        self.delete_job_statuses(Vec::new()).await
+    }
+
     /// Returns once this process is not the committer.
     pub async fn wait_for_own_committer_end(&self) {
         if let Some(committer) = self.0.router.role.get_committer() {

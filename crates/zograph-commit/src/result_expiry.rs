@@ -76,22 +76,32 @@ impl Branch {
             if let Layer::Run(run) = layer
                 && self.has_expired_results(snapshot, run, erased_position).await?
             {
-                let request = JobRequest {
-                    claim: Claim::All,
-                    creates_branch: true,
-                    ..JobRequest::new(crate::compaction::JOB_KIND)
-                };
-                let job = match self.open_maintenance_job(request).await {
+                return match self.run_erasure_job().await {
                     // The job that holds the claim erases them.
-                    Err(error) if error.code == ErrorCode::WriteInProgress => return Ok(()),
-                    job => job?,
+                    Err(error) if error.code == ErrorCode::WriteInProgress => Ok(()),
+                    // A later deletion of the name has aborted the job. Its expiry erases them.
+                    Err(error)
+                        if error.code == ErrorCode::Conflict
+                            && self.read_state().await?.1.version() > snapshot.version() =>
+                    {
+                        Ok(())
+                    }
+                    result => result,
                 };
-                let work =
-                    async { self.erase_expired_results(&job, &self.read_state().await?.1).await };
-                return job.run_to_end(work, |()| Bytes::new()).await;
             }
         }
         Ok(())
+    }
+
+    async fn run_erasure_job(&self) -> Result<()> {
+        let request = JobRequest {
+            claim: Claim::All,
+            creates_branch: true,
+            ..JobRequest::new(crate::compaction::JOB_KIND)
+        };
+        let job = self.open_maintenance_job(request).await?;
+        let work = async { self.erase_expired_results(&job, &self.read_state().await?.1).await };
+        job.run_to_end(work, |()| Bytes::new()).await
     }
 
     /// Returns the new value of an `entry` of the write-ID index, if part of it has expired.

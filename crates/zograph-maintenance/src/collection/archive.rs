@@ -63,14 +63,29 @@ impl Collector {
         self.node.compact_witnesses().await.map(|()| stored_names)
     }
 
+    /// Whether the branch is deleted, and its head has named a committer for longer than an idle one stays.
+    async fn has_abandoned_role(&self, roots: &Roots) -> Result<bool> {
+        let (head, control) = (&roots.stored.head, roots.snapshot.get_control());
+        if control.is_live || head.is_inactive() || !control.jobs.is_empty() {
+            return Ok(false);
+        }
+        let (_, modified_ms) = roots.branch.read_head_with_time().await?;
+        Ok(Duration::from_millis(self.now_ms.saturating_sub(modified_ms)) > RELEASE_TIMEOUT)
+    }
+
     /// Updates the entry of `branch` if that is deleted.
     #[boxed_future]
     pub(super) async fn archive_name(&self, branch: &Branch) -> Result<()> {
         if self.options.dry_run || branch.is_known_readable(None) {
             return Ok(());
         }
-        let roots = Roots::read(branch).await?;
-        if has_expired(&roots) {
+        let mut roots = Roots::read(branch).await?;
+        let is_abandoned = self.has_abandoned_role(&roots).await?;
+        if is_abandoned {
+            branch.replace_silent_committer().await?;
+            roots = Roots::read(branch).await?;
+        }
+        if is_abandoned || has_expired(&roots) {
             // This collection has taken the role, and only a vacant head can be archived.
             let _ = timeout(RELEASE_TIMEOUT, branch.wait_for_own_committer_end()).await;
         }

@@ -48,8 +48,6 @@ struct Connection {
     link: Mutex<Option<(f64, Instant)>>,
     /// Each task starts up to this many milliseconds late.
     max_spawn_delay_ms: AtomicU64,
-    /// The listings of the inbox of an epoch, which its committer repeats on a timer.
-    inbox_poll_count: AtomicU64,
 }
 
 pub(super) struct Cluster {
@@ -194,8 +192,6 @@ impl Backend for Connection {
         limit: usize,
     ) -> Result<ListPage, StoreError> {
         self.admit_read(prefix).await?;
-        let is_poll = prefix.starts_with("requests/") && prefix.matches('/').count() == 3;
-        self.inbox_poll_count.fetch_add(is_poll.into(), Relaxed);
         self.objects.list_page(prefix, start_after, limit).await
     }
 
@@ -261,7 +257,6 @@ impl Cluster {
             is_read_only: AtomicBool::new(false),
             link: Mutex::default(),
             max_spawn_delay_ms: AtomicU64::new(0),
-            inbox_poll_count: AtomicU64::new(0),
         });
         (Store::new(connection.clone(), Runtime::new(connection.clone())), connection)
     }
@@ -316,6 +311,14 @@ impl Cluster {
                     .unwrap(),
             );
         }
+        // A name has at most one witness of each kind. One more stands for all earlier deactivations.
+        for (prefix, extra_count) in
+            [("name-witnesses/active/", 0), ("name-witnesses/inactive/", 1)]
+        {
+            let keys = self.list_keys(prefix);
+            let names = BTreeSet::from_iter(keys.iter().map(|key| key.rsplit(['/', '-']).nth(1)));
+            assert!(keys.len() <= names.len() + extra_count, "{keys:?} are left over");
+        }
         let stored = &self.list_keys("") - &self.list_keys("name-witnesses/");
         assert_eq!(&stored - &reachable, BTreeSet::new(), "objects are left over");
         assert_eq!(&reachable - &stored, BTreeSet::new(), "objects are missing");
@@ -351,10 +354,6 @@ impl Process {
     /// The requests since the process was started or resumed.
     pub(super) fn count_requests(&self) -> u64 {
         u64::MAX - *self.connection.request_budget.borrow()
-    }
-
-    pub(super) fn count_inbox_polls(&self) -> u64 {
-        self.connection.inbox_poll_count.load(Relaxed)
     }
 
     pub(super) fn pause(&self) {

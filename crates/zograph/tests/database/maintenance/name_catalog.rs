@@ -46,9 +46,7 @@ async fn count_idle_requests(cluster: &Cluster, copy: &Cluster) -> [u64; 3] {
     let destination = copy.start_process();
     run_backup(&source, &destination, Default::default()).await.unwrap();
     let backup_count = source.count_requests() + destination.count_requests();
-    // The polls follow the time for which the collection's job keeps the committer of `main`.
-    let collection_count = collector.count_requests() - collector.count_inbox_polls();
-    [lister.count_requests(), collection_count, backup_count]
+    [lister.count_requests(), collector.count_requests(), backup_count]
 }
 
 #[tokio::test(start_paused = true)]
@@ -71,6 +69,40 @@ async fn deleted_names_cost_no_request_each_before_or_after_their_retention() {
         few.iter().zip(&many).all(|(few, many)| *many < few + NAME_COUNT / 3),
         "{few:?} {many:?}"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn collections_that_delete_files_read_each_deleted_name_once() {
+    let (cluster, writer) = Cluster::create(1).await;
+    for name in (0..20).map(|index| format!("agent-{index}")) {
+        writer.fork(&name, "main").await;
+        writer.set_retention(&name, 365 * 86_400).await;
+        writer.delete_branch(&name).await;
+    }
+    for size in 0..3 {
+        writer.commit_fragment("main", upsert_files("f", 5, size)).await;
+        writer.compact(json!({})).await;
+        cluster.advance_time(EIGHT_DAYS).await;
+        let collector = cluster.start_process();
+        collector.fail_reads((size > 0).then_some("/agent-7"));
+        assert!(collector.collect_all().await.deleted_file_count > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_deactivates_a_deleted_name_whose_committer_was_killed() {
+    let (cluster, writer) = Cluster::create(1).await;
+    run_agent(&writer, "agent").await;
+    archive_deleted_names(&cluster).await;
+    let killed = cluster.start_process();
+    assert_eq!(killed.get_branch("agent").resolve_write("late", false).await, Ok(None));
+    killed.pause();
+    cluster.advance_time(Duration::ZERO).await;
+    let collector = cluster.start_process();
+    collector.collect_all().await;
+    cluster.advance_time(Duration::ZERO).await;
+    let (_, main) = collector.get_branch("main").read_state().await.unwrap();
+    assert!(!main.is_name_listed("agent").await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]

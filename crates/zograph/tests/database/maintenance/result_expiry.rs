@@ -139,3 +139,29 @@ async fn later_attempt_of_the_request_that_committed_has_its_rows() {
     let second = main.write(write).await.unwrap();
     assert_eq!((second.replayed, second.result), (false, first.result));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collection_succeeds_if_a_deleted_name_is_used_and_deleted_again_during_its_job() {
+    for request_count in (1..).step_by(3) {
+        let (cluster, writer) = Cluster::create(1).await;
+        writer.set_retention("main", 0).await;
+        writer.fork("task", "main").await;
+        send_statement(&writer, "task", "old").await;
+        writer.delete_branch("task").await;
+        let collector = cluster.start_process();
+        let mut collection = Box::pin(collector.try_collect_all());
+        if !collector.pause_during(request_count, &mut collection).await {
+            break;
+        }
+        let stored = writer.get_branch("task").read_existing_head().await.unwrap();
+        if !stored.head.state.control.jobs.iter().any(|job| job.kind == "compact") {
+            continue;
+        }
+        writer.fork("task", "main").await;
+        writer.delete_branch("task").await;
+        collector.resume();
+        collection.await.unwrap();
+        return;
+    }
+    panic!("no collection was paused during the job that erases results");
+}

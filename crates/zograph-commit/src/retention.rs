@@ -91,6 +91,11 @@ impl Snapshot {
         Ok(self.get_row(SETTING_TREE, &RETENTION_KEY).await?.flatten())
     }
 
+    /// Returns the position of the record that has last changed the retention.
+    pub async fn find_retention_position(&self) -> Result<Option<u64>> {
+        Ok(self.get(SETTING_TREE, &RETENTION_KEY).await?.map(|cell| cell.version))
+    }
+
     async fn read_log_entry(&self, version: u64) -> Result<LogEntry> {
         let entry = self.get_row(LOG_TREE, &LogEntry::encode_key(version)).await?;
         let reason = || format!("version {version} has no entry");

@@ -3,11 +3,21 @@
 use zograph_store::{FORMAT_VERSION, boxed_future, read_format_version};
 use zograph_table::KeyRange;
 
-use crate::format::{LOG_TREE, LogEntry, Segment};
+use crate::format::{Head, LOG_TREE, LogEntry, Segment};
 use crate::identity::publication::read_optional_object;
+use crate::upgrade::format_upgraded_head_key;
 use crate::{Branch, Result};
 
 impl Branch {
+    /// Returns whether the head that the upgrade has sealed is known to continue `old`.
+    #[boxed_future]
+    pub async fn has_upgraded_descendant<'a>(&'a self, old: &'a Head) -> Result<bool> {
+        let key = format_upgraded_head_key(self.name());
+        let object = read_optional_object(self.store(), &key).await?;
+        let head = object.and_then(|object| Head::decode(&key, &object.bytes).ok());
+        Ok(head.is_some_and(|head| head.descends_from(old.sequence, old.epoch) == Some(true)))
+    }
+
     /// Returns whether the database has been upgraded, and is known to have lacked the commit `version` then.
     #[boxed_future]
     pub async fn is_commit_after_upgrade(&self, version: u64) -> Result<bool> {

@@ -126,7 +126,7 @@ pub struct Head {
     pub(crate) had_earlier_format: bool,
     /// A version, and the store's time when a committer first saw it published. Only a later swap
     /// can record it, so it may name an earlier version than `state`.
-    pub(crate) publication: (u64, u64),
+    pub publication: (u64, u64),
 }
 
 /// A head as it was read from, or written to, the store.

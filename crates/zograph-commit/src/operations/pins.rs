@@ -114,6 +114,11 @@ async fn check_retained(pin: &Pin, transaction: &Transaction) -> Result<()> {
 }
 
 impl Snapshot {
+    /// Returns the position of the record that has created or last changed the pin `id`.
+    pub async fn find_pin_position(&self, id: &str) -> Result<Option<u64>> {
+        Ok(self.get(PIN_TREE, &encode_id_key(id)).await?.map(|cell| cell.version))
+    }
+
     /// Returns the pin with `id`, also if it has expired and is not yet collected.
     pub async fn get_pin(&self, id: &str) -> Result<Option<Pin>> {
         self.get_row(PIN_TREE, &encode_id_key(id)).await

@@ -17,6 +17,7 @@ use crate::format::{Epoch, Head, Role, StoredHead};
 use crate::heads::{POLL_INTERVAL, Recovery};
 use crate::peer::PeerRequest;
 use crate::retired_names::{self, NameUse};
+use crate::upgrade::upgrade_unused_name;
 use crate::{Counter, Error, ErrorCode, Result};
 
 const MAX_SWAP_TRIES: u32 = 12;
@@ -119,6 +120,12 @@ impl Router {
             true => {
                 let name_use = retired_names::find_name_use(self.scope.store(), self.scope.name());
                 match futures::join!(name_use, self.heads.seal_unused_old_key()) {
+                    (_, Err(Error { code: ErrorCode::Damaged, .. }))
+                        if upgrade_unused_name(&self.scope.context, self.scope.name().as_str())
+                            .await? =>
+                    {
+                        NameUse::Used
+                    }
                     (Ok(NameUse::Used), _) => NameUse::Used,
                     (name_use, sealing) => sealing.and(name_use)?,
                 }

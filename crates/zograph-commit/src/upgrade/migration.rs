@@ -33,6 +33,12 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A head that has not changed for this long names no running committer.
 const ABANDONED_HEAD_AGE_MS: u64 = 10_000;
 
+/// The key of a copy of the head that the upgrade has sealed. It names the last epochs of the earlier
+/// format, whose changes of tags, pins and retention may have no record.
+pub(crate) fn format_upgraded_head_key(name: &BranchName) -> String {
+    BranchName::format_key("upgraded-heads/", name.as_str())
+}
+
 /// The upgrade of one branch name.
 pub(super) struct Migration {
     scope: BranchScope,
@@ -54,6 +60,9 @@ impl Migration {
     pub(super) async fn move_head(&self, is_open: bool) -> Result<bool> {
         let (store, name) = (self.scope.store(), self.scope.name());
         let (seal, is_upgraded) = self.seal_old_key().await?;
+        if let Some(bytes) = seal.head.clone() {
+            store.put_immutable(&format_upgraded_head_key(name), bytes).await?;
+        }
         if let Some(bytes) = seal.head.clone().filter(|_| !self.heads.is_main()) {
             if is_open {
                 // The catalog may have been filled without this name.
@@ -66,6 +75,17 @@ impl Migration {
             self.replace_seal(&seal, encode_tagged(&Seal { head: None })).await?;
         }
         Ok(is_upgraded)
+    }
+
+    /// Moves the head at the old key of an open database if it has no commit, and returns whether it did so.
+    /// A server of format 1 creates such a head for a status call, without a read of `main`.
+    pub(super) async fn move_unused_head(&self) -> Result<bool> {
+        let object = read_optional_object(self.scope.store(), &self.old_key).await?;
+        let head = object.and_then(|it| HeadObject::decode_head(&self.old_key, &it.bytes).ok());
+        if head.is_none_or(|head| head.state.version > 0) {
+            return Ok(false);
+        }
+        self.move_head(true).await.map(|_| true)
     }
 
     /// Makes the new key hold the sealed head `bytes`, or a continuation of it. That key has another

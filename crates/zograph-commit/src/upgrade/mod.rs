@@ -28,6 +28,7 @@ use crate::name::{HEADS, MARKERS, list_names};
 use crate::retired_names::{format_lost_head_key, list_lost_owners, mark_lost_heads};
 use crate::{BranchName, Error, ErrorCode, MAIN_BRANCH, Result, register_branch};
 use migration::Migration;
+pub(crate) use migration::format_upgraded_head_key;
 
 const MAX_CONCURRENT_BRANCHES: usize = 256;
 
@@ -56,6 +57,17 @@ pub(crate) async fn upgrade_on_read(context: Arc<Context>) -> Result<()> {
     let UpgradeReport { branch_count, .. } = upgrade_database(&context).await?;
     tracing::info!(branch_count, "upgraded the database to format version {FORMAT_VERSION}");
     Ok(())
+}
+
+/// Upgrades `name` if a server of an earlier release has given it a head without a commit since the
+/// upgrade of the database. Returns whether the name then has a head.
+#[boxed_future]
+pub(crate) async fn upgrade_unused_name<'a>(
+    context: &'a Arc<Context>,
+    name: &'a str,
+) -> Result<bool> {
+    let Some(database_id) = context.identity.get_database_id() else { return Ok(false) };
+    Migration::new(context, name, database_id)?.move_unused_head().await
 }
 
 #[boxed_future]

@@ -152,10 +152,13 @@ impl Backup {
             return if self.options.rescan { Ok(None) } else { Err(error) };
         };
         let (old, new) = (&old_stored.head, &new_stored.head);
+        // An earlier release drops this hint when it copies a head.
+        let mut copy = new.to_copy(self.copy_id);
+        copy.publication = old.publication;
         let has_advanced = old.database_id == self.copy_id
             && new.state.position >= old.state.position
             && new.state.version >= old.state.version
-            && (new.sequence > old.sequence || new.to_copy(self.copy_id) == *old);
+            && (new.sequence > old.sequence || copy == *old);
         match new.descends_from(old.sequence, old.epoch) {
             Some(true) if has_advanced => Ok(old.state.control.checkpoint),
             // Only the last commit may be left to compare, and checkpoints after it can differ.
@@ -167,7 +170,7 @@ impl Backup {
     }
 
     /// Whether the source's log at `new` continues the destination's at `old`.
-    async fn compare_logs(
+    pub(super) async fn compare_logs(
         &self,
         name: &str,
         old: &Arc<StoredHead>,

@@ -37,6 +37,8 @@ pub(super) struct Baseline {
     pub(super) copied_position: u64,
     /// The names of the source whose head or marker the destination may lack.
     pub(super) missing_names: BTreeSet<String>,
+    /// The names that the cut must have, whatever the catalog says of them.
+    pub(super) required_names: BTreeSet<String>,
     /// The files and intents of the destination, without those that this backup has put.
     pub(super) objects: ListingDigest,
     /// The hash of the object [`LAST_BACKUP_KEY`], which a concurrent backup may replace.
@@ -113,12 +115,13 @@ impl Backup {
         source_names: BTreeSet<String>,
     ) -> Result<Baseline> {
         let (store, uploads) = (&self.destination, self.copier.uploader.get_digest());
-        let (mut missing_names, mut copied_position) = (source_names, 0);
+        let (mut missing_names, mut copied_position) = (source_names.clone(), 0);
         let objects = ListingDigest::list_objects(store).await? - uploads;
         let Some(state) = state else {
             return Ok(Baseline {
                 copied_position,
                 missing_names,
+                required_names: source_names,
                 objects,
                 last_backup_hash: None,
             });
@@ -142,6 +145,9 @@ impl Backup {
             let previous = self.read_previous_head(&BranchName::new(MAIN_BRANCH)?).await?;
             copied_position = previous.stored.map_or(0, |stored| stored.head.state.position);
         }
-        Ok(Baseline { copied_position, missing_names, objects, last_backup_hash })
+        // A full scan compares every head of the destination, and one without a record has no entry.
+        let required_names =
+            if copied_position == 0 { source_names } else { missing_names.clone() };
+        Ok(Baseline { copied_position, missing_names, required_names, objects, last_backup_hash })
     }
 }

@@ -242,6 +242,7 @@ impl Backup {
                 return Err(Error::new(ErrorCode::Damaged, message));
             }
             // Nothing may write to this source. The first write or collection of the copy enters them.
+            baseline.required_names.extend(comparison.hidden_names.clone());
             baseline.missing_names.extend(comparison.hidden_names);
             return self.copy_from_backup(state, &baseline, source_state).await;
         }
@@ -301,7 +302,7 @@ impl Backup {
     async fn read_protected_cut(&self, job: &Job, baseline: &Baseline) -> Result<Cut> {
         job.set_progress("read heads", 0, None);
         let cut =
-            cut::read_cut(&self.source, baseline.copied_position, &baseline.missing_names).await?;
+            cut::read_cut(&self.source, baseline.copied_position, &baseline.required_names).await?;
         // Otherwise a collector may have released a pin between the reads of two heads.
         match job.branch().get_job(job.id()).await?.state {
             JobState::Failed(cause) => Err(cause),
@@ -334,7 +335,7 @@ impl Backup {
             }
         };
         let cut =
-            cut::read_cut(&self.source, baseline.copied_position, &baseline.missing_names).await?;
+            cut::read_cut(&self.source, baseline.copied_position, &baseline.required_names).await?;
         check_source().await?;
         match self.copy_cut(state, baseline, cut, None).await {
             Err(error) if error.code == ErrorCode::Damaged => check_source().await.and(Err(error)),

@@ -1,13 +1,15 @@
 //! Continues a series of backups that an earlier format has begun.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
+use zograph_commit::format::StoredHead;
 use zograph_commit::maintenance::publication::{Phase, complete_publication, read_optional_object};
 use zograph_commit::maintenance::{HEADS, decode_head_of_any_format, needs_upgrade};
 use zograph_commit::{BranchName, ErrorCode, MAIN_BRANCH, Result};
-use zograph_store::boxed_future;
+use zograph_store::{ETag, boxed_future};
 
 use super::{Backup, MAX_CONCURRENT_BRANCHES, create_diverged_error, create_written_error};
-use crate::collection::Roots;
 
 impl Backup {
     /// Upgrades the destination if it needs that, unless it has become a database of its own.
@@ -50,7 +52,11 @@ impl Backup {
             Some(new) if new.head.state.position >= old.state.position => {
                 match new.head.descends_from(old.sequence, old.epoch) {
                     Some(is_descendant) => is_descendant,
-                    None => Roots::load(&branch, new).await?.continues_head(&old).await?,
+                    None => {
+                        let (bytes, etag) = (old.encode(), ETag(String::new()));
+                        let old = Arc::new(StoredHead { head: old, etag, bytes });
+                        self.compare_logs(name.as_str(), &old, &new).await?
+                    }
                 }
             }
             _ => false,

@@ -62,11 +62,15 @@ impl Roots {
 
     /// Whether this history has the tags, unexpired pins and retention that `old` has from after
     /// `position`, or the record of a later change of each. The earliest releases recorded no change,
-    /// so [`has_records_of`](Self::has_records_of) misses theirs once the log has expired.
+    /// so [`has_records_of`](Self::has_records_of) misses theirs once the log has expired. The
+    /// head that the upgrade has sealed then decides, if it names the epoch of `old`.
     #[boxed_future]
     pub(crate) async fn explains_settings_of(&self, old: &Self, position: u64) -> Result<bool> {
         let old_position = old.snapshot.position();
-        if old_position > self.bounds.min_position || old_position == position {
+        if old_position > self.bounds.min_position
+            || old_position == position
+            || self.branch.has_upgraded_descendant(&old.stored.head).await?
+        {
             return Ok(true);
         }
         let (mut known_nonces, mut has_retention_change) = (BTreeSet::new(), false);
@@ -82,14 +86,21 @@ impl Roots {
             }
         }
         let now_ms = self.branch.store().estimate_max_clock_ms();
-        let is_lost = |pin: &Pin| {
+        let is_missing = |pin: &&Pin| {
             matches!(pin.holder, PinHolder::User | PinHolder::Tag { .. })
                 && pin.expires_at_ms.is_none_or(|time_ms| time_ms > now_ms)
                 && !known_nonces.contains(&pin.nonce)
         };
+        for pin in Vec::from_iter(old.pins.iter().filter(is_missing)) {
+            if old.snapshot.find_pin_position(&pin.id).await? > Some(position) {
+                return Ok(false);
+            }
+        }
         let (old_retention, retention) =
             futures::try_join!(old.snapshot.read_retention(), self.snapshot.read_retention())?;
-        Ok(!old.pins.iter().any(is_lost) && (has_retention_change || old_retention == retention))
+        Ok(has_retention_change
+            || old_retention == retention
+            || old.snapshot.find_retention_position().await? <= Some(position))
     }
 
     pub(crate) async fn find_log_entry(&self, version: u64) -> Result<Option<LogEntry>> {

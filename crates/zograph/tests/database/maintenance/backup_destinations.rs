@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde_json::json;
 use zograph_commit::TOKENS_KEY;
+use zograph_commit::format::Head;
 use zograph_store::encode_object;
 
 use super::backup::*;
@@ -92,4 +93,35 @@ async fn truncated_tokens_of_a_copy_are_damage_that_a_rescan_repairs() {
     assert_error(try_backup(&source, &copy).await, zograph::ErrorCode::Damaged, TOKENS_KEY);
     run_backup(&source.start_process(), &copy.start_process(), RESCAN).await.unwrap();
     assert_eq!(copy.objects.get(TOKENS_KEY).await.unwrap().bytes, tokens);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_scan_accepts_the_empty_head_of_a_killed_fork() {
+    let (source, _writer) = Cluster::create(1).await;
+    let killed = source.start_process();
+    assert!(killed.database.has_main().await.unwrap());
+    let branch = killed.get_branch("agent");
+    let mut claim = Box::pin(branch.claim_role());
+    while source.list_keys(branch.name().head_key()).is_empty() {
+        assert!(killed.pause_during(1, &mut claim).await);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    assert!(!copy.list_keys(branch.name().head_key()).is_empty());
+    run_backup(&source.start_process(), &copy.start_process(), RESCAN).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_continues_one_whose_heads_lack_the_hints_of_this_release() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.fork("idle", "main").await;
+    source.advance_time(Duration::ZERO).await;
+    let copy = source.create_empty_store();
+    try_backup(&source, &copy).await.unwrap();
+    let key = writer.get_branch("idle").name().head_key().to_owned();
+    let mut head = Head::decode(&key, &copy.objects.get(&key).await.unwrap().bytes).unwrap();
+    assert_ne!(std::mem::take(&mut head.publication), (0, 0));
+    copy.objects.put(&key, head.encode()).await.unwrap();
+    try_backup(&source, &copy).await.unwrap();
 }

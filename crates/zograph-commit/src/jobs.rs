@@ -3,6 +3,9 @@
 //! An open job protects its files and its base from the collector, and blocks no other writer. Any
 //! process may abort a job that has missed its heartbeats, after which it can never publish.
 
+mod earlier_formats;
+mod unlogged;
+
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +17,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use zograph_store::{Task, boxed_future};
 use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TreeId};
 
-use crate::format::{JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, decode_row};
+use crate::format::{
+    JOB_TREE, JobId, JobProgress, OpenJob, Rewrite, SETTING_TREE, WRITE_ID_TREE, decode_row,
+};
 use crate::operations::{
     BACKUP_JOB_KIND, FirstJob, JobOperation, JobRequest, JobState, JobStatus, MAX_RESULT_BYTES,
     MaintenanceOperation, Request, RewriteWriter, check_length, encode_first_job_key,
@@ -216,8 +221,17 @@ impl Job {
 impl Transaction {
     /// Counts, up to `limit`, the jobs with a write ID that are open, or that a client may resend.
     pub async fn count_write_jobs(&self, limit: usize) -> Result<usize> {
-        let range = KeyRange::with_prefix(&encode_write_id_key(&[]));
-        Ok(self.scan(SETTING_TREE, range, limit).await?.len())
+        let (mut range, mut job_count) = (KeyRange::with_prefix(&encode_write_id_key(&[])), 0);
+        while job_count < limit {
+            let rows = self.scan(SETTING_TREE, range.clone(), limit - job_count).await?;
+            let Some((last_key, _)) = rows.last() else { break };
+            range = range.after(last_key);
+            for (_, write_id) in &rows {
+                // The row of a failed job outlasts the commit or the fence of its write ID.
+                job_count += usize::from(!self.contains(WRITE_ID_TREE, write_id).await?);
+            }
+        }
+        Ok(job_count)
     }
 }
 
@@ -229,6 +243,9 @@ impl Branch {
         request.write_id.as_deref().map(validate_write_id).transpose()?;
         let (id, timeout) = (JobId(self.runtime().generate_u128()), request.timeout);
         let file_sequence = self.create_namer().await?.sequence;
+        if let Some(write_id) = &request.write_id {
+            self.fence_earlier_cancellation(write_id).await?;
+        }
         let receipt =
             self.submit(Request::Job(JobOperation::Open { id, request, file_sequence })).await?;
         Ok(match decode_row("reply", &receipt.result)? {
@@ -248,7 +265,7 @@ impl Branch {
                     Error::new(ErrorCode::Unavailable, "the job is not part of this backup");
                 return Ok(JobStatus { state: JobState::Failed(error), ..describe_open_job(job) });
             }
-            if job.deadline_ms >= self.store().estimate_clock_ms() {
+            if !job.is_overdue(self.store()) {
                 return Ok(describe_open_job(job));
             }
             self.submit(Request::Job(JobOperation::AbortIfOverdue(id))).await?;
@@ -259,17 +276,22 @@ impl Branch {
                 None => snapshot.get_row(JOB_TREE, &id.encode_key()).await,
             }
         });
+        let status = match status.await? {
+            None => self.find_unlogged_job(id).await?,
+            status => status,
+        };
         let message = format!("job {} does not exist", id.to_text(self.name()));
-        status.await?.ok_or_else(|| Error::new(ErrorCode::NotFound, message))
+        status.ok_or_else(|| Error::new(ErrorCode::NotFound, message))
     }
 
     /// Lists the running jobs, after aborting those that have missed their heartbeats.
     #[boxed_future]
     pub async fn list_running_jobs(&self) -> Result<Vec<(JobId, JobStatus)>> {
         let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
-        let statuses = stored.head.state.control.jobs.iter().map(|job| async move {
-            match self.get_job(job.id).await {
-                Ok(status) => Ok((status.state == JobState::Running).then_some((job.id, status))),
+        let ids = stored.head.state.control.jobs.iter().map(|job| job.id);
+        let statuses = ids.chain(self.list_unlogged_jobs().await?).map(|id| async move {
+            match self.get_job(id).await {
+                Ok(status) => Ok((status.state == JobState::Running).then_some((id, status))),
                 // An expiry leaves no status, and a collector deletes those of other ended jobs.
                 Err(error) if error.code == ErrorCode::NotFound => Ok(None),
                 Err(error) => Err(error),
@@ -293,9 +315,12 @@ impl Branch {
     /// is a backup that has begun to publish.
     #[boxed_future]
     pub async fn abort_job(&self, id: JobId) -> Result<()> {
-        if self.0.scope.context.identity.get_database_id().is_none() {
-            // The first head tells whether the database is a backup.
+        if self.get_known_head()?.is_none() {
+            // The head tells whether the database is a backup, and whether it has been upgraded.
             self.read_head().await?;
+        }
+        if self.cancel_unlogged_job(id).await? {
+            return Ok(());
         }
         // No job runs in a backup, and a committer would make it a database of its own.
         if self.is_in_backup()
@@ -304,7 +329,8 @@ impl Branch {
         {
             return Ok(());
         }
-        self.submit(Request::Job(JobOperation::Cancel(id))).await.map(drop)
+        self.submit(Request::Job(JobOperation::Cancel(id))).await?;
+        self.fence_earlier_failure(id).await
     }
 
     /// Returns the [`JobRequest::owner`] of the job `id`.

@@ -4,8 +4,13 @@
 //! be taken for that. The first token is followed by two records: a flag in the head of `main`,
 //! which cannot be lost unnoticed, and then a marker object, which is readable if `main` is damaged.
 
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use prost::Message;
 use zograph_store::{
-    Object, StoreError, boxed_future, decode_object, encode_object, read_format_version,
+    FORMAT_VERSION, Object, StoreError, Tagged, boxed_future, decode_object, decode_tagged,
+    encode_object, read_format_version,
 };
 
 use crate::identity::publication::{
@@ -13,7 +18,7 @@ use crate::identity::publication::{
     read_state,
 };
 use crate::operations::{MaintenanceOperation, Request};
-use crate::{MAIN_BRANCH, Node, Result};
+use crate::{Error, MAIN_BRANCH, Node, Result};
 
 /// The server's list of tokens. A copy without it would be open to every local user.
 pub const TOKENS_KEY: &str = "access/tokens";
@@ -28,7 +33,89 @@ pub const TOKEN_WRITE_PREFIX: &str = "access/writes/";
 /// release 0.2.0 wrote it, which set no flag in `main`.
 const MARKER_KEY: &str = "has-tokens";
 
+const MAX_CONCURRENT_RECORDS: usize = 64;
+
+/// The field of a page of the audit log that names the next older page.
+#[derive(Clone, Message)]
+struct PageLink {
+    #[prost(string, optional, tag = "3")]
+    next_page_hash: Option<String>,
+}
+
+/// The field of the list of tokens that has the newest page of the audit log.
+#[derive(Clone, Message)]
+struct FirstPage {
+    #[prost(message, optional, tag = "4")]
+    page: Option<PageLink>,
+}
+
+impl Tagged for PageLink {
+    type Message = Self;
+
+    fn to_message(&self) -> Self {
+        self.clone()
+    }
+
+    fn from_message(message: Self) -> Option<Self> {
+        Some(message)
+    }
+}
+
+impl Tagged for FirstPage {
+    type Message = Self;
+
+    fn to_message(&self) -> Self {
+        self.clone()
+    }
+
+    fn from_message(message: Self) -> Option<Self> {
+        Some(message)
+    }
+}
+
 impl Node {
+    /// Reads the pages of the audit log and the write IDs of token changes. Returns an error for each
+    /// that is damaged, and for a page that `tokens`, the object `access/tokens`, reaches and that is lost.
+    #[boxed_future]
+    pub async fn list_damaged_token_records<'a>(
+        &'a self,
+        tokens: &'a Object,
+    ) -> Result<Vec<Error>> {
+        let store = self.store();
+        let (pages, writes) =
+            futures::try_join!(store.list(TOKEN_AUDIT_PREFIX), store.list(TOKEN_WRITE_PREFIX))?;
+        let read_link = |key: String| async move {
+            let link = store.get(&key).await.and_then(|object| {
+                match key.starts_with(TOKEN_AUDIT_PREFIX) {
+                    true => decode_tagged(&key, &object.bytes).map(Some),
+                    false => read_format_version(&key, &object.bytes).map(|_| None),
+                }
+            });
+            (key, link)
+        };
+        let keys = Vec::from_iter(pages.into_iter().chain(writes).map(|object| object.key));
+        let mut results =
+            stream::iter(keys).map(read_link).buffer_unordered(MAX_CONCURRENT_RECORDS);
+        let (mut links, mut errors) = (BTreeMap::<_, Option<PageLink>>::new(), Vec::new());
+        while let Some((key, result)) = results.next().await {
+            let link = result.map_err(|error| errors.push(error.into())).ok().flatten();
+            links.insert(key, link);
+        }
+        let mut link = match read_format_version(TOKENS_KEY, &tokens.bytes)? {
+            FORMAT_VERSION => decode_tagged::<FirstPage>(TOKENS_KEY, &tokens.bytes)?.page,
+            _ => None,
+        };
+        while let Some(hash) = link.and_then(|link| link.next_page_hash) {
+            let key = format!("{TOKEN_AUDIT_PREFIX}{hash}");
+            link = links.remove(&key).unwrap_or_else(|| {
+                let reason = "this page of the tokens' audit log is missing; copy it from a backup";
+                errors.push(StoreError::damaged(key, reason).into());
+                None
+            });
+        }
+        Ok(errors)
+    }
+
     /// Returns the object `access/tokens`, or `None` if the database has never had a token, and whether
     /// [`record_tokens`](Self::record_tokens) is known to have completed. If the object is lost or
     /// fails its checksum, the error is `Damaged`.

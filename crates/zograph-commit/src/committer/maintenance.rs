@@ -356,10 +356,9 @@ impl Maintenance {
     }
 
     fn schedule_aborts(&mut self, published: &Published) {
-        let now_ms = self.committer.scope.store().estimate_clock_ms();
+        let store = self.committer.scope.store();
         let jobs = published.snapshot.get_control().jobs.iter();
-        let overdue: Vec<_> =
-            jobs.filter(|job| job.deadline_ms < now_ms).map(|job| job.id).collect();
+        let overdue: Vec<_> = jobs.filter(|job| job.is_overdue(store)).map(|job| job.id).collect();
         self.overdue_jobs.retain(|id, _| overdue.contains(id));
         for id in overdue {
             let abort_at =

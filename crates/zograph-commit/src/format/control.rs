@@ -79,6 +79,16 @@ pub struct JobProgress {
     pub total: Option<u64>,
 }
 
+/// A value that an earlier release drops when it rewrites the object, so comparisons ignore it.
+#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
+pub struct Hint<T>(pub T);
+
+impl<T> PartialEq for Hint<T> {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 /// A job that may still publish. It protects its files and every state from `position` on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenJob {
@@ -94,6 +104,8 @@ pub struct OpenJob {
     pub claim: Claim,
     /// After this time on the store's clock, any process may abort the job.
     pub deadline_ms: u64,
+    /// What a heartbeat adds to the present time; 0 for an expiry, or if an earlier release has stored the job.
+    pub timeout_ms: Hint<u64>,
     pub progress: JobProgress,
 }
 

@@ -273,7 +273,17 @@ impl From<LegacyJob> for OpenJob {
             deadline_ms,
             progress,
         } = job;
-        Self { id, kind, write_id_hash, position, file_sequence, claim, deadline_ms, progress }
+        Self {
+            id,
+            kind,
+            write_id_hash,
+            position,
+            file_sequence,
+            claim,
+            deadline_ms,
+            timeout_ms: Default::default(),
+            progress,
+        }
     }
 }
 

@@ -18,7 +18,7 @@ mod system;
 
 pub use audit::{AuditRecord, AuditedChange};
 pub use checkpoint::{Checkpoint, CheckpointRef, CheckpointTree, OrderedRun};
-pub use control::{Bounds, Claim, Control, JobId, JobProgress, LogState, OpenJob};
+pub use control::{Bounds, Claim, Control, Hint, JobId, JobProgress, LogState, OpenJob};
 pub use database_id::DatabaseId;
 pub use head::{Epoch, Head, MAX_HEAD_BYTES, Role, StoredHead};
 pub(crate) use head::{ShortReply, unpack_result};

@@ -121,7 +121,7 @@ pub(super) async fn decide_change(
     if version == 0 {
         return Err(scope.create_not_found_error());
     }
-    free_write_id(scope, transaction, &id.write_id, false, scope.store().estimate_clock_ms())?;
+    free_write_id(scope, transaction, &id.write_id, false)?;
     let result = apply_change(scope, id, change, transaction).await?;
     let record = ChangeRecord { version, digest: id.digest, result: result.clone() };
     transaction.put(SETTING_TREE, ChangeRecord::encode_key(&id.write_id), encode_row(&record));

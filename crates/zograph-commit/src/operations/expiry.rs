@@ -42,6 +42,7 @@ impl ExpiryOperation {
                         file_sequence: 0,
                         claim: Claim::None,
                         deadline_ms,
+                        timeout_ms: Default::default(),
                         progress: JobProgress::default(),
                     }));
                 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zograph_store::Store;
 
 use crate::format::{Claim, JobId, JobProgress, OpenJob, SETTING_TREE};
 use crate::{BranchName, Error, ErrorCode, Result, Snapshot};
@@ -59,6 +60,30 @@ pub struct JobStatus {
     pub progress: JobProgress,
 }
 
+pub(super) const CANCELLATION_REASON: &str = "it was cancelled";
+pub(super) const TIMEOUT_REASON: &str = "it missed its heartbeats";
+
+impl JobState {
+    pub(super) fn from_abort(code: ErrorCode, reason: &str) -> Self {
+        Self::Failed(Error::new(code, format!("the job was aborted because {reason}")))
+    }
+
+    /// The state of a cancelled job. All releases have stored the same.
+    pub(crate) fn from_cancellation() -> Self {
+        Self::from_abort(ErrorCode::Conflict, CANCELLATION_REASON)
+    }
+
+    pub(crate) fn from_timeout() -> Self {
+        Self::from_abort(ErrorCode::Unavailable, TIMEOUT_REASON)
+    }
+
+    /// Returns whether a client starts a write again by itself after its job has ended in this state.
+    pub(crate) fn is_restartable(&self) -> bool {
+        use ErrorCode::{Throttled, Unavailable};
+        matches!(self, Self::Failed(Error { code: Throttled | Unavailable, .. }))
+    }
+}
+
 impl JobRequest {
     /// A job with no write ID and no claim, whose process stays alive to send heartbeats.
     pub fn new(kind: &str) -> Self {
@@ -73,7 +98,25 @@ impl JobRequest {
     }
 }
 
+/// No job without a stored `timeout_ms` has a longer timeout.
+const MAX_UNKNOWN_TIMEOUT_MS: u64 = 30_000;
+
+/// A deadline that is further ahead than the timeout and this margin precedes a step of the clock.
+const CLOCK_MARGIN_MS: u64 = 3_000;
+
 impl OpenJob {
+    /// Whether the job has missed its heartbeats, or has sent none since a backward step of the
+    /// store's clock.
+    pub(crate) fn is_overdue(&self, store: &Store) -> bool {
+        let timeout_ms =
+            if self.timeout_ms.0 == 0 { MAX_UNKNOWN_TIMEOUT_MS } else { self.timeout_ms.0 };
+        let max_deadline_ms = store
+            .estimate_max_clock_ms()
+            .saturating_add(timeout_ms)
+            .saturating_add(CLOCK_MARGIN_MS);
+        !(store.estimate_clock_ms()..=max_deadline_ms).contains(&self.deadline_ms)
+    }
+
     /// Whether the job is a backup that is still choosing the heads to copy.
     pub fn is_backup_reading_heads(&self) -> bool {
         self.kind == BACKUP_JOB_KIND

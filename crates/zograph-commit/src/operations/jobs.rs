@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_store::boxed_future;
 
+use super::job_status::{CANCELLATION_REASON, TIMEOUT_REASON};
 use super::{BACKUP_JOB_KIND, JobRequest, JobState, JobStatus, PUBLICATION_PHASE};
 use crate::context::BranchScope;
 use crate::format::{
-    Edit, JOB_TREE, JobId, JobProgress, OpenJob, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
+    Edit, Hint, JOB_TREE, JobId, JobProgress, OpenJob, SETTING_TREE, WRITE_ID_TREE, WriteRecord,
     encode_row,
 };
 use crate::{Counter, Error, ErrorCode, Result, Transaction, compute_digest};
@@ -37,8 +38,10 @@ pub(crate) enum JobOperation {
     /// Deletes rows of [`JOB_TREE`] by key. A job is never opened again once its `Open` is answered.
     DeleteStatuses(Vec<Bytes>),
     /// Aborts the job and fences its write ID, so that no copy of its request starts it again. A job
-    /// that has failed is fenced too if [`is_restartable`].
+    /// that has failed is fenced too if [`JobState::is_restartable`].
     Cancel(JobId),
+    /// Aborts the jobs whose write ID has this hash, and keeps any other from opening.
+    FenceHash([u8; 16]),
 }
 
 impl JobOperation {
@@ -84,20 +87,17 @@ impl JobOperation {
                 if let Some(write_id) = Self::find_undecided_write_id(transaction, *id).await? {
                     // A later job may hold the ID of one that has failed.
                     let text = String::from_utf8_lossy(&write_id);
-                    free_write_id(scope, transaction, &text, true, now_ms)?;
+                    free_write_id(scope, transaction, &text, true)?;
                     transaction.put(WRITE_ID_TREE, write_id, encode_row(&WriteRecord::Fenced));
                 }
                 if write_id.is_none()
                     && let Some(hash) = find_write_id_hash(transaction, *id).await?
                 {
-                    transaction.put(SETTING_TREE, encode_hash_fence_key(hash), Bytes::new());
-                    let jobs = transaction.snapshot().get_control().jobs.clone();
-                    for job in jobs.iter().filter(|job| job.write_id_hash == Some(hash)) {
-                        abort_job(transaction, job.id, ErrorCode::Conflict, "it was cancelled");
-                    }
+                    fence_hash(transaction, hash);
                 }
-                abort_job(transaction, *id, ErrorCode::Conflict, "it was cancelled");
+                abort_job(transaction, *id, ErrorCode::Conflict, CANCELLATION_REASON);
             }
+            Self::FenceHash(hash) => fence_hash(transaction, *hash),
             Self::DeleteStatuses(keys) => {
                 for key in keys {
                     transaction.delete(JOB_TREE, key.clone());
@@ -109,7 +109,7 @@ impl JobOperation {
             Self::AbortIfOverdue(id) => {
                 transaction.watch_position();
                 let job = transaction.snapshot().get_control().find_job(*id);
-                if job.is_some_and(|job| job.deadline_ms < now_ms) {
+                if job.is_some_and(|job| job.is_overdue(scope.store())) {
                     abort_overdue_job(scope, transaction, *id);
                 }
             }
@@ -133,7 +133,7 @@ async fn check_cancellable(
         jobs.iter().filter(is_affected).any(|job| is_publishing(transaction, job));
     let status = transaction.get_row::<JobStatus>(JOB_TREE, &id.encode_key()).await?;
     let has_failed_in_phase = status.is_some_and(|JobStatus { kind, state, progress }| {
-        kind == BACKUP_JOB_KIND && progress.phase == PUBLICATION_PHASE && is_restartable(&state)
+        kind == BACKUP_JOB_KIND && progress.phase == PUBLICATION_PHASE && state.is_restartable()
     });
     if !is_open_in_phase && !has_failed_in_phase {
         return Ok(());
@@ -153,13 +153,13 @@ fn is_publishing(transaction: &Transaction, job: &OpenJob) -> bool {
 }
 
 /// The key of a job's write ID, of which the head has only the hash. The row exists while the job
-/// is open, and as long as its status if that [`is_restartable`].
+/// is open, and as long as its status if that [`JobState::is_restartable`].
 pub(crate) fn encode_write_id_key(job_key: &[u8]) -> Bytes {
     [b"job/", job_key].concat().into()
 }
 
 /// The key of the hash of a job's write ID, which is all that the earliest releases have stored. The row
-/// exists as long as a status that [`is_restartable`].
+/// exists as long as a status that [`JobState::is_restartable`].
 fn encode_hash_key(job_key: &[u8]) -> Bytes {
     [b"job-hash/", job_key].concat().into()
 }
@@ -167,6 +167,14 @@ fn encode_hash_key(job_key: &[u8]) -> Bytes {
 /// The key of an empty row that keeps any job from opening with a write ID of this hash.
 fn encode_hash_fence_key(write_id_hash: [u8; 16]) -> Bytes {
     [&b"job-fence/"[..], &write_id_hash].concat().into()
+}
+
+fn fence_hash(transaction: &mut Transaction, hash: [u8; 16]) {
+    transaction.put(SETTING_TREE, encode_hash_fence_key(hash), Bytes::new());
+    let jobs = transaction.snapshot().get_control().jobs.clone();
+    for job in jobs.iter().filter(|job| job.write_id_hash == Some(hash)) {
+        abort_job(transaction, job.id, ErrorCode::Conflict, CANCELLATION_REASON);
+    }
 }
 
 async fn find_write_id_hash(transaction: &Transaction, id: JobId) -> Result<Option<[u8; 16]>> {
@@ -196,12 +204,6 @@ pub(crate) fn encode_first_job_key(write_id_hash: [u8; 16]) -> Bytes {
     [&b"first-job/"[..], &write_id_hash].concat().into()
 }
 
-/// Returns whether a client starts a write again by itself after its job has ended in `state`.
-fn is_restartable(state: &JobState) -> bool {
-    use ErrorCode::{Throttled, Unavailable};
-    matches!(state, JobState::Failed(Error { code: Throttled | Unavailable, .. }))
-}
-
 async fn open_job(
     scope: &BranchScope,
     transaction: &mut Transaction,
@@ -220,7 +222,7 @@ async fn open_job(
         match transaction.get_row(WRITE_ID_TREE, write_id.as_bytes()).await? {
             Some(WriteRecord::Committed { version, .. }) => return Ok(Some(version)),
             Some(WriteRecord::Fenced) => return Err(create_fenced_error(write_id)),
-            None => free_write_id(scope, transaction, write_id, false, now_ms)?,
+            None => free_write_id(scope, transaction, write_id, false)?,
         }
         let fence_key = encode_hash_fence_key(compute_digest(write_id));
         if transaction.contains(SETTING_TREE, &fence_key).await? {
@@ -231,7 +233,7 @@ async fn open_job(
         return Err(scope.create_not_found_error());
     }
     for overlapping_job in control.jobs.iter().filter(|job| job.claim.overlaps(&request.claim)) {
-        displace_job(scope, transaction, overlapping_job, now_ms, "has claimed the same tables")?;
+        displace_job(scope, transaction, overlapping_job, "has claimed the same tables")?;
     }
     let job = OpenJob {
         id,
@@ -241,6 +243,7 @@ async fn open_job(
         file_sequence: file_sequence.max(control.bounds.min_file_sequence),
         claim: request.claim.clone(),
         deadline_ms: now_ms.saturating_add(request.timeout.as_millis() as u64),
+        timeout_ms: Hint(request.timeout.as_millis() as u64),
         progress: JobProgress::default(),
     };
     let jobs = control.jobs.iter().chain([&job]);
@@ -289,7 +292,7 @@ pub(crate) fn close_job(transaction: &mut Transaction, id: JobId, state: JobStat
         let status = JobStatus { kind: job.kind.clone(), state, progress: job.progress.clone() };
         let write_id_hash = job.write_id_hash;
         match write_id_hash {
-            Some(hash) if is_restartable(&status.state) => {
+            Some(hash) if status.state.is_restartable() => {
                 transaction.put(SETTING_TREE, encode_hash_key(&id.encode_key()), encode_row(&hash));
             }
             Some(_) => transaction.delete(SETTING_TREE, encode_write_id_key(&id.encode_key())),
@@ -317,18 +320,17 @@ pub(crate) fn free_write_id(
     transaction: &mut Transaction,
     write_id: &str,
     cancel: bool,
-    now_ms: u64,
 ) -> Result<()> {
     let jobs = &transaction.snapshot().get_control().jobs;
     let hash = (!jobs.is_empty()).then(|| compute_digest(write_id));
     match jobs.iter().find(|job| job.write_id_hash == hash).cloned() {
         None => Ok(()),
         Some(job) if cancel => {
-            abort_job(transaction, job.id, ErrorCode::Conflict, "it was cancelled");
+            abort_job(transaction, job.id, ErrorCode::Conflict, CANCELLATION_REASON);
             Ok(())
         }
         Some(job) => {
-            displace_job(scope, transaction, &job, now_ms, &format!("holds write_id {write_id:?}"))
+            displace_job(scope, transaction, &job, &format!("holds write_id {write_id:?}"))
         }
     }
 }
@@ -344,10 +346,9 @@ fn displace_job(
     scope: &BranchScope,
     transaction: &mut Transaction,
     job: &OpenJob,
-    now_ms: u64,
     obstruction: &str,
 ) -> Result<()> {
-    if job.deadline_ms < now_ms {
+    if job.is_overdue(scope.store()) {
         transaction.watch_position();
         abort_overdue_job(scope, transaction, job.id);
         return Ok(());
@@ -362,10 +363,9 @@ fn abort_overdue_job(scope: &BranchScope, transaction: &mut Transaction, id: Job
     scope.increment_counter(Counter::JobsAborted);
     tracing::info!(job = id.to_text(scope.name()), "aborting a job that has missed its heartbeats");
     // `Unavailable` tells the client that the same job is worth starting again.
-    abort_job(transaction, id, ErrorCode::Unavailable, "it missed its heartbeats");
+    abort_job(transaction, id, ErrorCode::Unavailable, TIMEOUT_REASON);
 }
 
 fn abort_job(transaction: &mut Transaction, id: JobId, code: ErrorCode, reason: &str) {
-    let error = Error::new(code, format!("the job was aborted because {reason}"));
-    close_job(transaction, id, JobState::Failed(error));
+    close_job(transaction, id, JobState::from_abort(code, reason));
 }

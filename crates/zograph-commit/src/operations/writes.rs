@@ -38,10 +38,10 @@ async fn dispatch_request(
     let now_ms = scope.store().estimate_clock_ms();
     let result = match request {
         Request::Write { write, nonce } => {
-            return decide_write(scope, write, *nonce, transaction, now_ms).await;
+            return decide_write(scope, write, *nonce, transaction).await;
         }
         Request::Status { write_id, cancel } => {
-            return decide_status(scope, write_id, *cancel, transaction, now_ms).await;
+            return decide_status(scope, write_id, *cancel, transaction).await;
         }
         Request::Job(operation) => Box::pin(operation.decide(scope, transaction, now_ms)).await?,
         Request::Pin(operation) => Box::pin(operation.decide(transaction)).await?,
@@ -59,7 +59,6 @@ async fn decide_write(
     write: &Write,
     nonce: u64,
     transaction: &mut Transaction,
-    now_ms: u64,
 ) -> Result<Receipt> {
     let key = write.write_id.as_bytes();
     // If the index is cold, its blocks load while the payload is evaluated.
@@ -68,7 +67,7 @@ async fn decide_write(
         return replay_write(scope, transaction.snapshot(), write, nonce, record);
     }
     transaction.seed = nonce;
-    let result = evaluate_write(scope, write, transaction, now_ms).await;
+    let result = evaluate_write(scope, write, transaction).await;
     if cached.is_none()
         && let Some(record) = transaction.get_row(WRITE_ID_TREE, key).await?
     {
@@ -164,7 +163,6 @@ async fn evaluate_write(
     scope: &BranchScope,
     write: &Write,
     transaction: &mut Transaction,
-    now_ms: u64,
 ) -> Result<Bytes> {
     if !transaction.snapshot().is_live() && !write.creates_branch {
         return Err(scope.create_not_found_error());
@@ -173,7 +171,7 @@ async fn evaluate_write(
         Some(id) => {
             jobs::require_open_job(transaction, id).await?;
         }
-        None => jobs::free_write_id(scope, transaction, &write.write_id, false, now_ms)?,
+        None => jobs::free_write_id(scope, transaction, &write.write_id, false)?,
     }
     transaction.set_key_generator(&scope.context.key_generator);
     let result = scope.context.evaluator.evaluate(&write.payload, transaction).await;
@@ -237,7 +235,6 @@ async fn decide_status(
     write_id: &str,
     cancel: bool,
     transaction: &mut Transaction,
-    now_ms: u64,
 ) -> Result<Receipt> {
     let change_key = ChangeRecord::encode_key(write_id);
     let (decision, change) = futures::try_join!(
@@ -250,7 +247,7 @@ async fn decide_status(
         }
         Some(WriteRecord::Fenced) => {}
         None => {
-            jobs::free_write_id(scope, transaction, write_id, cancel, now_ms)?;
+            jobs::free_write_id(scope, transaction, write_id, cancel)?;
             let key = Bytes::copy_from_slice(write_id.as_bytes());
             transaction.put(WRITE_ID_TREE, key, encode_row(&WriteRecord::Fenced));
         }

@@ -98,6 +98,20 @@ async fn each_change_of_the_tokens_is_logged_once() {
 
     let store = root.service.get_database().store();
     let pages = store.list("access/audit/").await.unwrap();
+    let list_problems =
+        async || root.service.get_database().verify(Default::default()).await.unwrap().problems;
+    assert_eq!(list_problems().await, [""; 0]);
+    let records = store.list_page("access/writes/", None, 1).await.unwrap();
+    for key in pages.iter().chain(&records).map(|object| &object.key) {
+        let bytes = store.get(key).await.unwrap().bytes;
+        store.put_once(key, bytes.slice(1..)).await.unwrap();
+        assert!(list_problems().await.concat().contains(key), "the damage of {key} is not named");
+        if key.starts_with("access/audit/") {
+            store.delete(vec![key.clone()]).await.unwrap();
+            assert!(list_problems().await.concat().contains(key), "the loss of {key} is not named");
+        }
+        store.put_once(key, bytes).await.unwrap();
+    }
     store.delete(pages.into_iter().map(|page| page.key).collect()).await.unwrap();
     let (entries, last_page) = root.read_entries("/v1/tokens/audit?").await;
     assert_eq!((entries.len(), &last_page["is_truncated"]), (61, &json!(true)));

@@ -9,8 +9,8 @@ use tokio::sync::{OnceCell, Semaphore};
 use xxhash_rust::xxh3::xxh3_128;
 use zograph_commit::format::encode_row;
 use zograph_commit::{
-    Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAX_CONCURRENT_BRANCHES, Result,
-    Snapshot,
+    Branch, BranchQueue, Error, ErrorCode, Job, JobRequest, MAIN_BRANCH, MAX_CONCURRENT_BRANCHES,
+    Result, Snapshot,
 };
 use zograph_graph::{Direction, Schema, TableId, TableSchema};
 use zograph_maintenance::{VerificationReport, verify_storage};
@@ -59,6 +59,12 @@ impl Database {
         let (database, branch) = (self.clone(), self.get_branch(&request.branch)?);
         branch.read_state().await?;
         let kind = format_job_kind("verify", request.all_branches);
+        if branch.would_detach_backup().await? {
+            let job = branch.open_unlogged_job(&kind).await?;
+            return Ok(StartedJob::new(job.format_id(), async move {
+                job.run_to_end(database.verify_branches(request, None), encode_result).await
+            }));
+        }
         let job_request = JobRequest { creates_branch: true, ..JobRequest::new(&kind) };
         let job = branch.open_maintenance_job(job_request).await?;
         Ok(StartedJob::new(job.format_id(), async move {
@@ -72,7 +78,13 @@ impl Database {
         job: Option<&Job>,
     ) -> Result<VerifyResponse> {
         let node = self.node().clone();
-        let tokens = self.store().runtime().spawn(async move { node.read_tokens_object().await });
+        let has_main = request.all_branches || request.branch == MAIN_BRANCH;
+        let tokens = self.store().runtime().spawn(async move {
+            match node.read_tokens_object().await? {
+                (Some(tokens), _) if has_main => node.list_damaged_token_records(&tokens).await,
+                _ => Ok(Vec::new()),
+            }
+        });
         let node = self.node().clone();
         let check_lost_heads = async move { node.check_lost_heads().await };
         let lost_heads =
@@ -100,7 +112,9 @@ impl Database {
                 row_count += branch_row_count;
             }
         }
-        report.record_damage(tokens.await)?;
+        for error in report.record_damage(tokens.await)?.into_iter().flatten() {
+            report.record_damage::<()>(Err(error))?;
+        }
         if let Some(lost_heads) = lost_heads {
             report.record_damage(lost_heads.await)?;
         }

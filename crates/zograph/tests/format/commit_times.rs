@@ -84,7 +84,6 @@ async fn the_idle_timeout_of_a_branch_starts_at_the_publication_of_its_last_comm
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the dead job holds its write ID")]
 async fn a_dead_job_frees_its_write_id_after_a_backward_step_of_the_clock() {
     let store = SharedStore::create(1, &Objects::new()).await;
     // The clock of a store starts at its creation, so that of the second is an hour behind.

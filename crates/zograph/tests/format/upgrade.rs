@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::timeout;
 use zograph::{Database, ErrorCode, NodeOptions};
+use zograph_commit::JobRequest;
 use zograph_commit::format::Head;
 use zograph_store::{
     FORMAT_VERSION, SwapOutcome, decode_object, encode_object, read_format_version,
@@ -16,6 +17,7 @@ use crate::fixtures::{
     RELEASED_FORMAT_VERSIONS, assert_recorded_answers, read_fixture, read_objects,
 };
 use crate::fuzzer::append_checksum;
+use crate::identity::send_call;
 use crate::process::{SharedStore, format_head_key};
 use crate::workload::Objects;
 
@@ -240,6 +242,88 @@ async fn a_backup_does_not_upgrade_a_destination_whose_history_the_source_lacks(
     assert!(copy.copy_objects() == objects);
 }
 
+/// Upgrades the store at `path`, and expires its history after more epochs than a head names.
+async fn upgrade_and_expire(path: &str) -> SharedStore {
+    let store = SharedStore::create(1, &read_directory(path)).await;
+    Database::upgrade_store(store.connect()).await.unwrap();
+    // These records precede the next commit, so its position does not reveal a restore.
+    for _ in 0..40 {
+        let database = store.start_process();
+        let request = serde_json::from_value(json!({"retention_s": 0})).unwrap();
+        database.set_retention(request).await.unwrap();
+        database.node().shut_down().await;
+    }
+    let database = store.start_process();
+    send_call(&database, "commit", json!({"mutations": []})).await.unwrap();
+    let report = database.collect_garbage(Default::default()).await.unwrap();
+    assert!(report.expired_version_count > 0);
+    store
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_format_2_is_continued_after_an_unrecorded_deletion_of_its_tag() {
+    let source = upgrade_and_expire("format-2-undone-changes/store").await;
+    let copy = SharedStore::create(2, &read_directory("format-2-undone-changes/backup")).await;
+    source.start_process().back_up(copy.connect(), Default::default()).await.unwrap();
+    assert_verified(&copy.start_process()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_does_not_upgrade_a_destination_whose_tag_the_source_has_lost() {
+    let source = upgrade_and_expire("format-2-undone-changes/restored").await;
+    let objects = read_directory("format-2-undone-changes/backup");
+    let copy = SharedStore::create(2, &objects).await;
+    let outcome = source.start_process().back_up(copy.connect(), Default::default()).await;
+    assert!(outcome.unwrap_err().message.contains("does not continue"));
+    assert!(copy.copy_objects() == objects, "the refused destination has changed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_format_1_has_fenced_after_the_upgrade_can_be_created() {
+    let prefix = zograph_commit::BranchName::new("work").unwrap().format_intent_prefix();
+    let (late_objects, objects): (Objects, _) = read_directory("format-1-late-status/store")
+        .into_iter()
+        .partition(|(key, _)| key == "heads/work" || key.starts_with(&prefix));
+    let store = SharedStore::create(1, &objects).await;
+    Database::upgrade_store(store.connect()).await.unwrap();
+    for (key, bytes) in late_objects {
+        store.connect().put_once(&key, bytes).await.unwrap();
+    }
+    let database = store.start_process();
+    let create_branch = |write_id| {
+        send_call(&database, "create_branch", json!({"branch": "work", "write_id": write_id}))
+    };
+    assert_eq!(create_branch("fenced").await.unwrap_err().code, ErrorCode::WriteIdFenced);
+    create_branch("other").await.unwrap();
+    assert_eq!(store.start_process().node().list_branches(None, 10).await.unwrap().len(), 2);
+    assert_verified(&store.start_process()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_format_2_has_ended_does_not_start_again_once_it_is_cancelled() {
+    let fixture = read_directory("format-2-undone-changes");
+    let job_id = str::from_utf8(&fixture["aborted-job-id"]).unwrap().trim();
+    for has_checkpoint in [false, true] {
+        let store = SharedStore::create(1, &read_directory("format-2-undone-changes/store")).await;
+        Database::upgrade_store(store.connect()).await.unwrap();
+        let database = store.start_process();
+        let branch = database.node().get_branch("loading").unwrap();
+        if has_checkpoint {
+            branch.checkpoint().await.unwrap();
+        }
+        let open_job = async |write_id: &str| {
+            let write_id = Some(write_id.to_owned());
+            let request = JobRequest { write_id, ..JobRequest::new("load") };
+            branch.open_job(request).await.err().map(|error| error.code)
+        };
+        assert_eq!(open_job("cancelled").await, Some(ErrorCode::WriteIdFenced));
+        assert_eq!(open_job("aborted").await, None);
+        database.cancel_job(job_id).await.unwrap();
+        assert_eq!(open_job("aborted").await, Some(ErrorCode::WriteIdFenced));
+        assert_eq!(open_job("unused").await, None);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_head_that_is_put_back_after_the_catalog_was_filled_is_listed() {
     let mut objects = read_directory("format-2-branches/store");
@@ -434,4 +518,14 @@ async fn a_rescan_repairs_a_backup_of_format_2_without_its_marker() {
     let options = zograph_maintenance::BackupOptions { rescan: true, ..Default::default() };
     source.start_process().back_up(copy.connect(), options).await.unwrap();
     assert_verified(&copy.start_process()).await;
+}
+
+/// A known issue: the source then has the same objects as one that was restored to before the tag.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "does not continue")]
+async fn a_backup_of_format_2_is_continued_without_the_upgraded_heads() {
+    let source = upgrade_and_expire("format-2-undone-changes/store").await;
+    source.connect().delete(vec!["upgraded-heads/main".to_owned()]).await.unwrap();
+    let copy = SharedStore::create(2, &read_directory("format-2-undone-changes/backup")).await;
+    source.start_process().back_up(copy.connect(), Default::default()).await.unwrap();
 }

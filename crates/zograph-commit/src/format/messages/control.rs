@@ -73,6 +73,8 @@ pub struct JobMessage {
     deadline_ms: u64,
     #[prost(message, required, tag = "9")]
     progress: ProgressMessage,
+    #[prost(uint64, tag = "10")]
+    timeout_ms: u64,
 }
 
 #[derive(Oneof)]
@@ -195,6 +197,7 @@ impl Tagged for OpenJob {
             file_sequence: self.file_sequence,
             claim,
             deadline_ms: self.deadline_ms,
+            timeout_ms: self.timeout_ms.0,
             progress: self.progress.to_message(),
         }
     }
@@ -215,6 +218,7 @@ impl Tagged for OpenJob {
             file_sequence: message.file_sequence,
             claim,
             deadline_ms: message.deadline_ms,
+            timeout_ms: crate::format::Hint(message.timeout_ms),
             progress: JobProgress::from_message(message.progress)?,
         })
     }

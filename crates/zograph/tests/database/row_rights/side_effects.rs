@@ -89,7 +89,7 @@ async fn files_are_kept_out_of_an_import_only_with_rights_on_its_tables() {
 
     let request = JobRequest { write_id: Some("large".to_owned()), ..JobRequest::new("load") };
     let main = harness.database.node().get_branch("main").unwrap();
-    let _job = main.open_job(request).await.unwrap();
+    let job = main.open_job(request).await.unwrap();
     let version = get_version(&harness, "main").await;
     for database in [&notes, &files] {
         assert_error(import(database).await, ErrorCode::Forbidden, "rows of table");
@@ -98,6 +98,14 @@ async fn files_are_kept_out_of_an_import_only_with_rights_on_its_tables() {
     assert_eq!(get_version(&harness, "main").await, version);
     import(&all).await.unwrap();
     delete(&all).await.unwrap();
+
+    // A job that has missed its heartbeats counts only until its write ID is decided.
+    drop(job);
+    sleep(Duration::from_secs(10)).await;
+    assert!(main.list_running_jobs().await.unwrap().is_empty());
+    assert_error(delete(&files).await, ErrorCode::Forbidden, "rows of table");
+    assert_eq!(main.resolve_write("large", false).await, Ok(None));
+    delete(&files).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

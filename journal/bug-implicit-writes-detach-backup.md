@@ -10,14 +10,21 @@ later backup fail. So did a refused commit and `gc --dry-run`.
 **Fix.** A backup refuses that status call, unless it has `cancel`, and `gc --dry-run`. It evaluates a commit before it starts a committer, and
 returns a refusal. A dry run of a merge or revert opens no job there. A copy without its state counts as a backup unless its head names a committer.
 
-**What remains.** A fork, merge or load that is refused after its pin or its job has detached the copy. `verify` through a server is a job, and so a
-write.
+**Second fix.** Model testers found more forms. In a backup, a fork first checks its name, a merge or revert first runs dry, and a load of tables checks its
+tables and guards. Refusals for rights, limits and expired versions need no committer either. `verify` through a server keeps its status in objects
+under `unlogged-jobs/` instead of the log. Refusing it was rejected: a restored database is a backup too until its first write, and is verified then.
 
-**Cost.** After a failover to a copy, an unknown write ID has no status until the first write. That write is evaluated twice. A dry run on a backup
+**What remains.** A load that is refused for its input, a SCIP import, or a statement that is refused as a job has detached the copy. An input can be read
+only once, and its files need the protection of the job. Refusing all jobs until the promotion would break a load into a restored database.
+`a_load_with_an_invalid_row_does_not_write_to_a_backup` is expected to fail.
+
+**Cost.** After a failover to a copy, an unknown write ID has no status until the first write. That write is evaluated twice, and such a merge is planned twice. A dry run on a backup
 ends with the request's time limit.
 
 **Test.** `status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup`, `refused_writes_and_dry_runs_of_collections_do_not_write_to_a_backup`,
-`a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it`, `a_slow_dry_run_of_a_merge_does_not_write_to_a_backup`.
+`a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it`, `a_slow_dry_run_of_a_merge_does_not_write_to_a_backup`,
+`verification_jobs_do_not_write_to_a_backup`, `refused_forks_do_not_write_to_a_backup`, `refused_merges_do_not_write_to_a_backup`,
+`loads_with_a_failed_guard_or_an_unknown_table_do_not_write_to_a_backup`, `a_commit_that_exceeds_a_limit_does_not_write_to_a_backup`.
 
 **Regression.** A model tester found that a promoted copy which had lost its state refused status calls too. Such a copy refuses nothing now; only a restore
 and a dry run of a merge avoid their jobs there (`a_promoted_copy_that_has_lost_its_state_answers_status_calls`).

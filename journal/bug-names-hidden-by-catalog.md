@@ -18,7 +18,7 @@ that have changed. A backup also copies every name that its destination lacks.
 time.
 
 **What remains.** A listing omits such a branch until its first write, a collection or a backup. Putting a head back changes no other object, so only
-a listing of all heads can reveal it, and that would give every listing the cost that the catalog has removed.
+a listing of all heads can reveal it, which takes a request for each 1,000 deleted names. A listing is promised to pay nothing for those, so no design keeps both promises.
 `an_undeleted_branch_is_listed_before_any_write_collection_or_backup` is expected to fail.
 
 **Cost.** The first record of a fork's epoch waits for one listing, which overlaps the claim and the first intent, and replaces the listing of

@@ -27,7 +27,8 @@ use crate::reader::Reader;
 use crate::retired_names::{NameUse, create_retired_name_error, find_name_use};
 use crate::routing::Router;
 use crate::{
-    BranchName, Commit, Error, ErrorCode, Receipt, Result, Snapshot, Transaction, Write, WriteError,
+    BranchName, Commit, Error, ErrorCode, KeyGenerator, Receipt, Result, Snapshot, Transaction,
+    Write, WriteError,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -394,21 +395,33 @@ impl Branch {
         Err(Error::new(ErrorCode::InvalidRequest, message))
     }
 
-    async fn refuse_fence_in_backup(&self) -> Result<()> {
+    /// Fails if this name was given up. A claim of the role finds that only after it has detached a backup.
+    #[boxed_future]
+    pub async fn refuse_retired_name(&self) -> Result<()> {
         if !self.has_seen_head()
             && let NameUse::Used = find_name_use(self.store(), self.name()).await?
             && self.read_head().await?.is_none()
         {
             return Err(create_retired_name_error(self.name()));
         }
+        Ok(())
+    }
+
+    async fn refuse_fence_in_backup(&self) -> Result<()> {
+        self.refuse_retired_name().await?;
         self.refuse_in_backup("the status call of a write ID that it lacks").await
     }
 
     /// Decides `request` without a committer. Returns `None` if it is an explicit write with an effect.
     async fn decide_in_backup(&self, request: &Request) -> Option<Result<Receipt>> {
-        use ErrorCode::{Conflict, ConstraintViolation, InvalidRequest, NotFound};
+        use ErrorCode::{
+            Conflict, ConstraintViolation, Forbidden, InvalidRequest, LimitExceeded, NotFound,
+            VersionExpired,
+        };
         let decide = |snapshot: Snapshot| async move {
             let mut transaction = Transaction::new(snapshot);
+            // The source may reserve the same range as its backup, and later backups copy its rows.
+            transaction.set_key_generator(&KeyGenerator::for_dry_run(self.store().clone()));
             let result = decide_request(&self.0.scope, request, &mut transaction);
             if request.get_write().is_none() {
                 let receipt = result.await?;
@@ -418,8 +431,16 @@ impl Branch {
                 return Ok((!has_effect || receipt.version > 0).then_some(Ok(receipt)));
             }
             let refusal = result.await.err().filter(|error| {
-                matches!(error.code, Conflict | ConstraintViolation | InvalidRequest | NotFound)
-                    && !error.needs_new_plan()
+                matches!(
+                    error.code,
+                    Conflict
+                        | ConstraintViolation
+                        | Forbidden
+                        | InvalidRequest
+                        | LimitExceeded
+                        | NotFound
+                        | VersionExpired
+                ) && !error.needs_new_plan()
             });
             Ok(find_replay(&self.0.scope, request, &transaction).await?.or(refusal.map(Err)))
         };

@@ -60,6 +60,18 @@ impl KeyGenerator {
         Self(Arc::new(Mutex::new(keys)))
     }
 
+    /// Creates a generator for an evaluation whose effects are discarded. It makes no request, and its
+    /// keys are above those of any reservation.
+    pub(crate) fn for_dry_run(store: Store) -> Self {
+        let unused = KEY_LIMIT..2 * KEY_LIMIT;
+        Self(Arc::new(Mutex::new(ReservedKeys {
+            store,
+            unused,
+            range_length: 0,
+            next_range: None,
+        })))
+    }
+
     /// Returns whether the current range has a key left, so that the next one needs no wait.
     pub fn has_unused_keys(&self) -> bool {
         !self.0.lock().unused.is_empty()

@@ -751,8 +751,9 @@ impl Transaction {
     }
 
     /// Lets the evaluator generate keys.
+    /// The first call decides.
     pub fn set_key_generator(&mut self, generator: &KeyGenerator) {
-        self.key_generator = Some(generator.clone());
+        self.key_generator.get_or_insert_with(|| generator.clone());
     }
 
     /// The source of generated keys. Each evaluation of a request gets different ones.

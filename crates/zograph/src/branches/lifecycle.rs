@@ -7,7 +7,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use zograph_commit::{
-    BranchPage, CATALOG_TREE, Error, ErrorCode, ForkPoint, Result, Snapshot, Transaction,
+    Branch, BranchPage, CATALOG_TREE, Error, ErrorCode, ForkPoint, Result, Snapshot, Transaction,
 };
 use zograph_graph::{Schema, check_expected_version};
 use zograph_store::boxed_future;
@@ -57,6 +57,20 @@ impl Fork {
     }
 }
 
+fn create_existing_branch_error(name: &str) -> Error {
+    Error::new(ErrorCode::Conflict, format!("branch {name:?} already exists"))
+}
+
+/// Fails if the committer would refuse to create `branch`.
+async fn check_name_available(branch: &Branch) -> Result<()> {
+    match branch.read_head().await? {
+        Some(stored) if stored.head.state.control.is_live => {
+            Err(create_existing_branch_error(branch.name().as_str()))
+        }
+        _ => branch.refuse_retired_name().await,
+    }
+}
+
 pub(super) fn create_branch(
     name: &str,
     fork: Option<Fork>,
@@ -65,7 +79,7 @@ pub(super) fn create_branch(
     let mut lineage =
         Lineage { created_version: transaction.read_version() + 1, ..Lineage::default() };
     if transaction.snapshot().is_live() {
-        return Err(Error::new(ErrorCode::Conflict, format!("branch {name:?} already exists")));
+        return Err(create_existing_branch_error(name));
     }
     transaction.set_live(true);
     let mut details = CommitDetails::new(CommitKind::CreateBranch, Vec::new());
@@ -171,6 +185,12 @@ impl Database {
         let options = WriteOptions { creates_branch: true, ..options };
         options.validate()?;
         let (handle, source) = (&self.get_branch(&branch)?, &source);
+        // The pin and the claim are writes, which a refused fork must not make to a backup.
+        if handle.is_in_backup()
+            && let Err(error) = Box::pin(check_name_available(handle)).await
+        {
+            return Ok(self.replay_or_refuse(&options, error).await?.0);
+        }
         let _running_fork = handle.admit_creation(&self.get_branch(MAIN_BRANCH)?).await?;
         let head_read = handle.prefetch_unused_head().shared();
         let claim = async {

@@ -8,7 +8,7 @@ use zograph_commit::{
     Error, ErrorCode, Job, JobProgress, JobRequest, Result, Snapshot, Transaction,
 };
 use zograph_formats::Input;
-use zograph_graph::{Graph, MutationBatch};
+use zograph_graph::{Graph, MutationBatch, Schema};
 use zograph_store::boxed_future;
 
 use super::build::build_plan;
@@ -124,9 +124,31 @@ impl LoadWrite {
     /// Returns `None` if the write ID is committed.
     pub(super) async fn open_job(&self) -> Result<Option<WriteJob>> {
         self.check_input_tables().await?;
+        Box::pin(self.check_request_in_backup()).await?;
         let write_id = self.options.write_id.clone();
         let request = JobRequest { write_id, timeout: JOB_TIMEOUT, ..JobRequest::new("load") };
         self.database.open_write_job(&self.options.branch, request).await
+    }
+
+    /// In a backup, where the job is a write, first makes the checks that need no input.
+    async fn check_request_in_backup(&self) -> Result<()> {
+        let branch = self.database.get_branch(&self.options.branch)?;
+        if !branch.is_in_backup() || branch.find_write(self.options.get_write_id()).await?.is_some()
+        {
+            return Ok(());
+        }
+        let check_request = |snapshot: Snapshot| async move {
+            if let LoadIdentity::Tables(inputs, _) = &*self.identity {
+                let schema = Schema::read_snapshot(&snapshot).await?;
+                inputs.iter().try_for_each(|(table, _)| schema.get_table(table).map(drop))?;
+                let MutationBatch { expected_version, preconditions, .. } = self.guards.clone();
+                let mut transaction = Transaction::read_only(snapshot);
+                let graph = Graph::open(&mut transaction).await?;
+                graph.check_guards(expected_version, preconditions).await?;
+            }
+            Ok(())
+        };
+        branch.read(None, check_request).await
     }
 
     /// Runs the load, and records a failure in the job.

@@ -281,6 +281,9 @@ impl Merge {
     /// A plan becomes stale by a concurrent merge or schema change, or by a commit that it cannot catch
     /// up with. Its first conflict also takes an attempt.
     async fn run_attempts(&mut self) -> Result<(WriteResponse, MergeOutcome)> {
+        if let Err(error) = Box::pin(self.run_dry_in_backup()).await {
+            return self.refuse_plan(error).await;
+        }
         if let Some(outcome) = Box::pin(self.run_forwarded_attempt()).await? {
             return Ok(outcome);
         }
@@ -348,6 +351,21 @@ impl Merge {
         match outcome {
             Err(error) if policy.has_failed => self.refuse_plan(error).await,
             outcome => decode_outcome(outcome?),
+        }
+    }
+
+    /// In a backup, fails if a dry run does: the pin or the job of a refused merge would be a write.
+    async fn run_dry_in_backup(&mut self) -> Result<()> {
+        if self.is_dry_run || !self.database.get_branch(&self.options.branch)?.is_in_backup() {
+            return Ok(());
+        }
+        self.is_dry_run = true;
+        let mut rebase = Rebase::new(&self.database, self.options.clone());
+        let result = self.run_attempt(&mut rebase, true).await;
+        self.is_dry_run = false;
+        match result {
+            Err(error) if error.code != ErrorCode::Damaged => Err(error),
+            _ => Ok(()),
         }
     }
 

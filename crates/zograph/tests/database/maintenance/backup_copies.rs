@@ -5,9 +5,11 @@ use std::time::Duration;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 use zograph::ErrorCode;
+use zograph::load::{Input, LoadContent, LoadOptions, LoadRequest, Source};
+use zograph::maintenance::JobState;
 
 use super::backup::*;
-use super::fixture::Cluster;
+use super::fixture::{Cluster, Process};
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
@@ -157,4 +159,133 @@ async fn a_promoted_copy_that_has_lost_its_state_answers_status_calls() {
     copy.commit_in_new_epoch("main", json!([upsert_file("a", 1)])).await;
     copy.objects.delete(&["backup/state".to_owned()]).await.unwrap();
     assert_eq!(copy.start_process().get_branch("main").resolve_write("x", false).await, Ok(None));
+}
+
+/// Returns a backup of `source`, and a process that has opened it.
+async fn open_backup(source: &Cluster) -> (Cluster, Process) {
+    let destination = source.create_empty_store();
+    try_backup(source, &destination).await.unwrap();
+    let copy = destination.start_process();
+    assert!(copy.database.has_main().await.unwrap());
+    (destination, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn verification_jobs_do_not_write_to_a_backup() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    let start_job = async || copy.database.start_verification(Default::default()).await.unwrap();
+    let get_job = async |id: &str| destination.start_process().database.get_job(id).await.unwrap();
+    let [finished, cancelled, dropped] = [start_job().await, start_job().await, start_job().await];
+    let ids = [&finished, &cancelled, &dropped].map(|job| job.job_id().to_owned());
+    assert_eq!(get_job(&ids[0]).await.state, JobState::Running);
+    let listing = destination.start_process().database.list_jobs(Default::default()).await;
+    assert_eq!(listing.unwrap().jobs.len(), 3);
+    let response = finished.run_to_end().await.unwrap();
+    destination.start_process().database.cancel_job(&ids[1]).await.unwrap();
+    assert_error(cancelled.run_to_end().await, ErrorCode::Conflict, "cancelled");
+    drop(dropped);
+    sleep(Duration::from_secs(15)).await;
+    assert!(copy.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty());
+    try_backup(&source, &destination).await.unwrap();
+
+    // The statuses outlast the promotion of the copy.
+    copy.commit("main", json!([upsert_file("a", 1)])).await;
+    assert_eq!(get_job(&ids[0]).await.result, Some(json!(response)));
+    assert_eq!(get_job(&ids[1]).await.error.unwrap().code, ErrorCode::Conflict);
+    assert_eq!(get_job(&ids[2]).await.error.unwrap().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_forks_do_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    for name in ["existing", "given-up"] {
+        writer.fork(name, "main").await;
+    }
+    source.advance_time(Duration::ZERO).await;
+    let name = writer.get_branch("given-up").name().clone();
+    source.objects.delete(&[name.head_key().to_owned(), name.format_marker_key()]).await.unwrap();
+    let (destination, copy) = open_backup(&source).await;
+    for (request, code) in [
+        (json!({"branch": "existing"}), ErrorCode::Conflict),
+        (json!({"branch": "given-up"}), ErrorCode::Damaged),
+        (json!({"branch": "new", "source": "missing"}), ErrorCode::NotFound),
+        (json!({"branch": "new", "source_tag": "missing"}), ErrorCode::NotFound),
+        (json!({"branch": "new", "source_version": 1000}), ErrorCode::NotFound),
+    ] {
+        assert_error(copy.database.create_branch(parse(request)).await, code, "");
+        try_backup(&source, &destination).await.unwrap();
+    }
+    copy.fork("new", "main").await;
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_merges_do_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.fork("review", "main").await;
+    for (branch, size) in [("main", 1), ("review", 2)] {
+        writer.commit(branch, json!([upsert_file("a", size)])).await;
+    }
+    let (destination, copy) = open_backup(&source).await;
+    assert_error(copy.merge("review", "main", "fail").await, ErrorCode::Conflict, "conflict");
+    try_backup(&source, &destination).await.unwrap();
+    merge(&copy, "main", "review").await;
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_reserves_no_keys_in_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let send_query = async |process: &Process, query: &str| {
+        process.database.query(parse(json!({"query": query}))).await
+    };
+    send_query(&writer, "CREATE NODE TABLE Vote(_id INT64 PRIMARY KEY)").await.unwrap();
+    writer.commit("main", json!([upsert_file("a", 1)])).await;
+    let (destination, copy) = open_backup(&source).await;
+    let outcome = send_query(&copy, "CREATE (:Vote) CREATE (:File {path: 'a', size: 2})").await;
+    assert_error(outcome, ErrorCode::Conflict, "");
+    assert!(destination.list_keys("key-counter").is_empty(), "the copy has reserved keys");
+    send_query(&copy, "CREATE (:Vote)").await.unwrap();
+    assert!(!destination.list_keys("key-counter").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_exceeds_a_limit_does_not_write_to_a_backup() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    let outcome = copy.try_commit("main", json!([upsert_file(&"a".repeat(2 << 20), 1)])).await;
+    assert_error(outcome, ErrorCode::LimitExceeded, "");
+    try_backup(&source, &destination).await.unwrap();
+}
+
+fn create_load(table: &str, csv: &'static str, expected_version: Option<u64>) -> LoadRequest {
+    let input = Input::new("rows.csv", Source::Reader(Box::new(csv.as_bytes())));
+    let content = LoadContent::Tables(vec![(table.to_owned(), input)], LoadOptions::default());
+    let mut request = LoadRequest { content, expected_version, ..LoadRequest::default() };
+    request.resources.thread_count = 1;
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_with_a_failed_guard_or_an_unknown_table_do_not_write_to_a_backup() {
+    const CSV: &str = "path,size\na,1\n";
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    let outcome = copy.database.load(create_load("File", CSV, Some(1))).await;
+    assert_error(outcome, ErrorCode::Conflict, "version");
+    assert!(copy.database.load(create_load("Missing", CSV, None)).await.is_err());
+    try_backup(&source, &destination).await.unwrap();
+    copy.database.load(create_load("File", CSV, None)).await.unwrap();
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+/// A known issue: a load reads its input once, under its job, which is a write.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused load has detached the backup")]
+async fn a_load_with_an_invalid_row_does_not_write_to_a_backup() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    assert!(copy.database.load(create_load("File", "path,size\na,text\n", None)).await.is_err());
+    try_backup(&source, &destination).await.expect("the refused load has detached the backup");
 }

@@ -14,7 +14,7 @@ a constant path. The import fails with `conflict` if such a commit has deleted o
 **Alternatives.** A conflict only if the import creates a file misses the conditions on changed columns. A conflict for every statement would refuse
 the common deletion of one path. Neither was built.
 
-**What remains.** The guards of a skipped commit are not evaluated again on the import's rows, except `less_than` on a generation.
+**Guards** had [the same fault](bug-guarded-commit-beside-import.md).
 
 **Cost.** Three bytes in such a log entry. Deletions by a list of paths or in a transaction now fail the import instead of making it skip.
 

@@ -11,14 +11,19 @@ has no files.
 
 **Alternatives.** A setting would not reach forks. A column of `File` would change the schema of every stored code graph. Neither was built.
 
-**Failed attempt.** The first version replaced the root at each pruning import. A model tester reverted one, and the wrong project was then accepted.
-A repository that has had two roots now needs `--repository` for both.
+**Failed attempts.** The first version replaced the root at each pruning import. A model tester reverted one, and the wrong project was then accepted.
+The second required `--repository` from both roots for ever, which refused the right project after that revert. Now the record is merged like the
+files: merges, reverts and restores carry it.
 
-**What remains.** Earlier releases stored no root, and a merge that adopts no files does not carry the record. The first import after either is not
-checked.
+**Files without a record.** Earlier releases and loads store no root. There an import without `--repository` is refused if it would prune over half
+of the files. Refusing every first import would be complete, but would stop each indexer at the upgrade.
 
-**Cost.** One more read for each import. An import that changes the record makes running jobs examine all concurrent rows once, as a schema change
-does.
+**What remains.** Such files are still overwritten by another project with mostly the same paths, or without `--prune`. Its index has the form of an
+edit of those files.
 
-**Test.** `another_project_root_with_the_same_name_needs_the_repository_option`.
-`another_project_root_is_refused_for_files_without_a_recorded_root` is expected to fail.
+**Cost.** One more read for each import. A merge, revert or restore of a code graph reads its repositories' records twice. A commit that changes one,
+as each pruning import from a new checkout directory does, makes running jobs examine all concurrent rows once.
+
+**Test.** `another_project_root_with_the_same_name_needs_the_repository_option`, `a_merge_brings_the_project_root`,
+`another_project_root_is_refused_for_files_without_a_recorded_root`.
+`another_project_with_the_same_paths_is_refused_for_files_without_a_recorded_root` is expected to fail.

@@ -12,12 +12,17 @@ repository has named it, or if `file_values` gives it a number or a time.
 **Alternatives.** A marker for every pruned file would change the results of users without generations. One generation for the whole repository would
 not reach merges, exports or the guards of commits. Neither was built.
 
-**What remains.** A plain `DELETE` deletes the row, as it asks. A column with another name that `file_values` lacks is unknown if its guards came
-before a merge, a rename or an upgrade: `a_pruned_file_keeps_a_merged_generation_with_another_name` is expected to fail.
+**Second fix.** A column with another name was forgotten after a merge, a rename or an upgrade. The record now has column IDs, and merges unite it.
+The first prune after an upgrade also reads the guards from the log entries of the latest 32 imports that wrote the repository's first 1,000 files.
+
+**What remains.** A plain `DELETE` deletes the row, as it asks. A column with another name that `file_values` lacks is unknown until the next guarded
+import if the files came from a load, or from a fork or merge by an earlier release. Nothing then tells it from a column such as a line count.
 
 **Failed attempt.** The first version relied on the recorded guards even for the name `generation`, and kept the values of required columns with a
 default. A model tester showed both.
 
 **Cost.** One row for each such file. Queries that list files must exclude markers, as they must for single deletions.
 
-**Test.** `a_pruned_file_keeps_its_generation`, `a_pruned_file_keeps_a_merged_generation`, `a_file_that_replaces_a_pruned_one_has_the_defaults`.
+**Test.** `a_pruned_file_keeps_its_generation`, `a_pruned_file_keeps_a_merged_generation`, `a_pruned_file_keeps_a_merged_generation_with_another_name`,
+`test_prune_keeps_generation_that_earlier_release_has_guarded`, `a_file_that_replaces_a_pruned_one_has_the_defaults`.
+`a_pruned_file_keeps_a_loaded_generation_with_another_name` is expected to fail.

@@ -61,6 +61,17 @@ impl CommitDetails {
         transaction.set_log_details(encode_row(&(ATTACHMENT_MARKER, attachment, self)));
     }
 
+    pub(crate) fn has_attachment(transaction: &Transaction) -> bool {
+        split_attachment(transaction.get_log_details()).0.is_some()
+    }
+
+    /// Gives the details that `transaction` already has this `attachment`.
+    pub(crate) fn replace_attachment(attachment: &Bytes, transaction: &mut Transaction) {
+        let details = split_attachment(transaction.get_log_details()).1;
+        let encoded = [&encode_row(&(ATTACHMENT_MARKER, attachment)), details].concat();
+        transaction.set_log_details(encoded.into());
+    }
+
     /// Returns the kind of the commit `entry`, and its attachment.
     pub(crate) fn decode_attachment(entry: &LogEntry) -> Result<(CommitKind, Option<&[u8]>)> {
         Ok((Self::decode(&entry.details)?.0.kind, split_attachment(&entry.details).0))

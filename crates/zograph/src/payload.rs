@@ -10,8 +10,8 @@ use zograph_commit::{
 use zograph_store::boxed_future;
 
 use crate::{
-    CommitKind, Metadata, RowRights, branches, counts::attach_counts, history::CommitDetails, load,
-    query, rebase, row_rights::list_written_keys,
+    Metadata, RowRights, branches, counts::attach_counts, load, query, rebase,
+    row_rights::list_written_keys,
 };
 
 /// The first byte of a payload, which selects the module that evaluates the rest.
@@ -114,6 +114,7 @@ impl PayloadEvaluator {
         let earlier_writes = &list_written_keys(transaction);
         match self.evaluate(payload, transaction).await {
             Ok(result) => {
+                load::restrict_file_deletions(&rights, transaction).await?;
                 rights.check_result(transaction, kind, earlier_writes).await.map(|()| result)
             }
             // A statement that exceeds a limit would run again as a job, and be refused only at its end.
@@ -148,12 +149,7 @@ impl Evaluator for PayloadEvaluator {
         let result = match PayloadKind::find(payload) {
             Some(PayloadKind::Mutations) => {
                 let outcome = zograph_graph::evaluate_batch(&payload[1..], transaction).await?;
-                let details = CommitDetails::new(CommitKind::Commit, outcome.tables);
-                details.attach(transaction);
-                if !outcome.absent_deletions.is_empty() {
-                    load::record_absent_deletions(outcome.absent_deletions, &details, transaction)
-                        .await?;
-                }
+                load::attach_mutation_details(outcome, &payload[1..], transaction).await?;
                 attach_counts(Bytes::new(), transaction).await?
             }
             Some(PayloadKind::Query) if is_plan || query::is_statement(&payload[1..]) => {

@@ -12,6 +12,7 @@ use protobuf::rt::skip_field_for_tag;
 use protobuf::{CodedInputStream, Message};
 use scip::types::Document;
 use zograph_commit::{ErrorCode, Result};
+use zograph_graph::limits::MAX_KEY_VALUE_BYTES;
 
 use super::mapping::{FileGraph, OccurrenceSet, map_document};
 use super::measurement::{DocumentSize, read_text};
@@ -108,6 +109,15 @@ impl ScipIndex {
         if repository.is_empty() {
             return Err(locator.reject_input("the repository name is empty"));
         }
+        let project_root = root.format_path();
+        for (subject, text) in [("repository name", &repository), ("project root", &project_root)] {
+            if text.len() > MAX_KEY_VALUE_BYTES {
+                let reason = format!("the {subject} exceeds {MAX_KEY_VALUE_BYTES} bytes");
+                let mut error = locator.reject_input(reason);
+                error.code = ErrorCode::LimitExceeded;
+                return Err(error);
+            }
+        }
         let mut normalized_documents = BTreeMap::<_, DocumentLocation>::new();
         for (path, location) in documents {
             let relative_path = root.normalize_path(&path).map_err(|cause| {
@@ -134,7 +144,7 @@ impl ScipIndex {
             }
         }
         let documents = normalized_documents.into_values().collect();
-        Ok(Self { file, locator, digest, documents, repository, project_root: root.format_path() })
+        Ok(Self { file, locator, digest, documents, repository, project_root })
     }
 
     /// Blocks until `memory` has room for the documents at `positions`, and returns their

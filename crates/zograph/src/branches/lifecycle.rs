@@ -19,6 +19,7 @@ use super::{
     expiry::{CONCURRENT_READ_COUNT, Expiry},
     lineage::{AncestorUpdate, Lineage},
 };
+use crate::load::RepositoryRecords;
 use crate::{
     CommitKind, Database, MAIN_BRANCH, WriteResponse,
     cursor::{decode_cursor, encode_cursor},
@@ -107,14 +108,19 @@ pub(super) async fn restore_version(
     // Leaving an unchanged tree alone keeps the guards and the jobs that depend on it valid.
     let is_unchanged =
         |snapshot: &Snapshot, tree| snapshot.get_tree_version(tree) <= source.version;
-    // The catalog also records when names were released, so only its schema is restored.
+    // The catalog also records when names were released, so only its schema and its
+    // repositories are restored.
     let mut restored = Transaction::read_only(transaction.snapshot().clone());
     restored
         .replace_tree(CATALOG_TREE, adoption.trees.get(&CATALOG_TREE).cloned().unwrap_or_default());
+    let schema = Schema::read(&restored).await?;
+    let tables = Vec::from_iter(schema.list_tables().iter().map(|table| [&**table; 2]));
+    let old_records = RepositoryRecords::read_records(transaction, &tables).await?;
+    let records = RepositoryRecords::read_records(&restored, &tables).await?;
+    records.list_changes(old_records).apply_changes(transaction).await?;
     let is_kept = |snapshot: &Snapshot, tree| tree == CATALOG_TREE || is_unchanged(snapshot, tree);
     lineage.origin = Some(adoption.install(transaction, is_kept)?);
     lineage.write(transaction);
-    let schema = Schema::read(&restored).await?;
     if schema != old_schema {
         schema.write(&old_schema, transaction)?;
     }

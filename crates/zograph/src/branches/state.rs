@@ -9,6 +9,7 @@ use zograph_store::Task;
 use zograph_table::TreeId;
 
 use super::lineage::{Ancestor, Incarnation, Lineage, Origin};
+use crate::load::RepositoryRecords;
 use crate::{Database, MAIN_BRANCH, history::Revision, load::TreeView};
 
 /// A snapshot with its schema and lineage.
@@ -86,6 +87,18 @@ impl State {
     /// Returns the schema with the IDs of `snapshot`.
     pub(super) fn get_stored_schema(&self) -> &Arc<Schema> {
         self.translation.as_ref().map_or(&self.schema, |translation| &translation.stored_schema)
+    }
+
+    /// Reads the records of the SCIP repositories in those tables that this state has and `source`
+    /// does not omit, with the IDs of `schema`.
+    pub(super) async fn read_repositories(&self, source: &Self) -> Result<RepositoryRecords> {
+        let tables = self.schema.list_tables().iter().filter(|it| !source.is_table_omitted(it.id));
+        let tables = Vec::from_iter(tables.filter_map(|table| {
+            let stored = self.get_stored_schema().find_table_by_id(self.get_stored_id(table.id))?;
+            Some([&**stored, table])
+        }));
+        let transaction = zograph_commit::Transaction::read_only(self.snapshot.clone());
+        RepositoryRecords::read_records(&transaction, &tables).await
     }
 
     /// Returns the ID that the table `id` of `schema` has in `snapshot`.

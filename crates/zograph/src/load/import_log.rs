@@ -3,7 +3,8 @@
 //! An import writes only the rows that differ, and a later commit can write the same rows again. So
 //! the rows do not show which files were imported, and the log entry of each import lists them.
 //! Likewise, the deletion of an absent file changes no row, so its log entry lists the file. An empty list
-//! marks a commit whose statements select their files by a condition.
+//! marks a commit that must not make an import skip a file: one that might have another outcome after the
+//! import, or whose token lacks rights on the import's tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,14 +13,17 @@ use serde::{Deserialize, Serialize};
 use zograph_commit::format::{SETTING_TREE, decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
 use zograph_formats::scip::ScipTable;
-use zograph_graph::{Direction, Schema, TableId};
+use zograph_graph::{
+    BatchOutcome, Direction, MutationBatch, Precondition, Schema, TableId, TableSchema,
+    run_concurrently,
+};
 use zograph_query::Statement;
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, TreeId};
+use zograph_table::{KeyRange, ScanOptions, TreeId};
 
 use super::kept_files::ImportScope;
-use crate::CommitKind;
 use crate::history::CommitDetails;
+use crate::{CommitKind, RowRights};
 
 /// The most bytes of file keys that one log entry lists.
 pub(super) const MAX_RECORDED_KEY_BYTES: usize = 4 << 20;
@@ -27,6 +31,9 @@ pub(super) const MAX_RECORDED_KEY_BYTES: usize = 4 << 20;
 const IMPORT_KEY_PREFIX: &str = "import/";
 const LOG_PAGE_LENGTH: usize = 4_096;
 const MAX_LOG_PAGE_BYTES: usize = 4 << 20;
+/// The files, and the commits that last wrote them, in which guards without a record are looked for.
+const MAX_SAMPLED_FILE_COUNT: usize = 1_000;
+const MAX_SAMPLED_COMMIT_COUNT: usize = 32;
 
 /// The attachment of an import's log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +46,7 @@ pub(super) struct ImportRecord {
     /// The columns that the `less_than` guards of the import name.
     pub(super) generation_columns: BTreeSet<String>,
     /// If the import has skipped files, the version at which it started. It then counts as earlier
-    /// than some of the commits since that version.
+    /// than some of the commits since that version. It is 0 if a guard might fail after another import.
     pub(super) backdated_version: Option<u64>,
 }
 
@@ -96,6 +103,32 @@ impl ImportRecord {
     }
 }
 
+/// Lists the columns that the `less_than` guards have named in the latest imports that wrote `range`
+/// of `files`. Earlier releases have recorded them only in the log.
+#[boxed_future]
+pub(super) async fn read_logged_generation_columns(
+    snapshot: &Snapshot,
+    files: &TableSchema,
+    range: KeyRange,
+) -> Result<BTreeSet<String>> {
+    let mut scanner = snapshot.scan(files.get_primary_tree(), range, ScanOptions::default());
+    let rows = scanner.next_batch(MAX_SAMPLED_FILE_COUNT).await?;
+    let versions = BTreeSet::from_iter(rows.iter().map(|row| row.version));
+    let versions = Vec::from_iter(versions.into_iter().rev().take(MAX_SAMPLED_COMMIT_COUNT));
+    let read_columns = |index: usize| {
+        let before_version = Some(versions[index] + 1);
+        async move {
+            let entries = snapshot.read_log_within(before_version, 1, MAX_LOG_PAGE_BYTES).await?;
+            let attachment = entries.first().map(CommitDetails::decode_attachment).transpose()?;
+            let Some((CommitKind::Load, Some(row))) = attachment else { return Ok(None) };
+            let record = decode_row::<ImportRecord>("log entry", row).ok();
+            Ok(record.filter(|it| it.files == files.id).map(|it| it.generation_columns))
+        }
+    };
+    let columns = run_concurrently((0..versions.len()).map(read_columns)).await?;
+    Ok(columns.into_iter().flatten().flatten().collect())
+}
+
 /// Lists the primary trees of the tables in which an import omits rows if it skips one of `files`.
 fn list_import_trees(schema: &Schema, files: TableId) -> Vec<TreeId> {
     let name = schema.find_table_by_id(files).map_or("", |table| &table.name);
@@ -105,29 +138,113 @@ fn list_import_trees(schema: &Schema, files: TableId) -> Vec<TreeId> {
     trees.chain([files.get_tree(Direction::Outgoing)]).collect()
 }
 
-/// Lists those of the absent nodes `keys` that may be files in the log entry of `transaction`, which
-/// has deleted them, if an import may be about to create them.
+fn is_file_table(table: &TableSchema) -> bool {
+    table.name.ends_with(&ScipTable::File.format_name(""))
+        && table.find_column("content_hash").is_some()
+}
+
+/// Returns whether a guard of `transaction`, which has made its writes, might have failed after a
+/// running import of `files`. That excepts `less_than` on a file that now has the bound as its
+/// generation, since the import compares those values itself.
 #[boxed_future]
-pub(crate) async fn record_absent_deletions(
-    mut keys: Vec<(TableId, Bytes)>,
-    details: &CommitDetails,
+pub(super) async fn has_dependent_guard(
+    files: TableId,
+    (expected_version, preconditions): (Option<u64>, &[Precondition]),
+    transaction: &Transaction,
+) -> Result<bool> {
+    let schema = Schema::read(transaction).await?;
+    let trees = list_import_trees(&schema, files);
+    for Precondition { table, key, less_than, .. } in preconditions {
+        let Some(table) = schema.find_table(table) else { continue };
+        let is_owned = table.owner.is_some_and(|owner| owner.table == files);
+        if !is_owned && !trees.contains(&table.get_primary_tree()) {
+            continue;
+        }
+        let (Some(bounds), Ok(key)) = (less_than, table.convert_key(key.clone())) else {
+            return Ok(true);
+        };
+        let value = transaction.get(table.get_primary_tree(), &key).await?;
+        let Some(value) = value.filter(|_| table.id == files) else { return Ok(true) };
+        for (name, bound) in &bounds.0 {
+            let Some(position) = table.find_column(name) else { return Ok(true) };
+            let bound = table.convert_value(position, bound.clone()).ok();
+            if bound != Some(table.decode_column(position, &key, &value)?) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(expected_version.is_some())
+}
+
+/// Makes the log entry of `transaction` say that no import may skip a file for it.
+fn forbid_skipping(transaction: &mut Transaction) {
+    CommitDetails::replace_attachment(&encode_row(&Vec::<(TableId, Bytes)>::new()), transaction);
+}
+
+/// Stores the log details of the mutations `encoded_batch`. They list the absent files that those have
+/// deleted, since an import may be about to create them, or be resent.
+pub(crate) async fn attach_mutation_details(
+    BatchOutcome { tables, absent_deletions: mut keys }: BatchOutcome,
+    encoded_batch: &[u8],
     transaction: &mut Transaction,
 ) -> Result<()> {
-    let (schema, suffix) = (Schema::read(transaction).await?, ScipTable::File.format_name(""));
-    keys.retain(|(id, _)| {
-        schema.find_table_by_id(*id).is_some_and(|it| it.name.ends_with(&suffix))
-    });
-    if !keys.is_empty() && transaction.count_write_jobs(1).await? > 0 {
-        let tables = BTreeSet::from_iter(keys.iter().map(|(id, _)| *id));
-        let subjects = tables.into_iter().flat_map(|id| list_import_trees(&schema, id)).collect();
-        transaction.put_setting(IMPORT_KEY_PREFIX.into(), Bytes::new(), subjects);
+    let schema = Schema::read(transaction).await?;
+    keys.retain(|(id, _)| schema.find_table_by_id(*id).is_some_and(|it| is_file_table(it)));
+    let changed = tables.iter().filter_map(|name| schema.find_table(name));
+    let mut ids = BTreeSet::from_iter(changed.filter(|it| is_file_table(it)).map(|it| it.id));
+    ids.extend(keys.iter().map(|(id, _)| *id));
+    let details = CommitDetails::new(CommitKind::Commit, tables);
+    details.attach(transaction);
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let MutationBatch { expected_version, preconditions, .. } =
+        MutationBatch::decode(encoded_batch)?;
+    for &id in &ids {
+        if has_dependent_guard(id, (expected_version, &preconditions), transaction).await? {
+            forbid_skipping(transaction);
+            return Ok(());
+        }
+    }
+    if !keys.is_empty() {
+        if Box::pin(transaction.count_write_jobs(1)).await? > 0 {
+            let subjects = keys.iter().map(|(id, _)| *id).collect::<BTreeSet<_>>().into_iter();
+            let subjects = subjects.flat_map(|id| list_import_trees(&schema, id)).collect();
+            transaction.put_setting(IMPORT_KEY_PREFIX.into(), Bytes::new(), subjects);
+        }
         details.attach_with(&encode_row(&keys), transaction);
     }
     Ok(())
 }
 
+/// Keeps the commit `transaction` from making an import skip a file, unless `rights` cover all tables
+/// in which the import would omit rows.
+#[boxed_future]
+pub(crate) async fn restrict_file_deletions(
+    rights: &RowRights,
+    transaction: &mut Transaction,
+) -> Result<()> {
+    let (details, _) = CommitDetails::decode(transaction.get_log_details())?;
+    let schema = Schema::read(transaction).await?;
+    let has_attachment = CommitDetails::has_attachment(transaction);
+    let is_changed = |table: &TableSchema| has_attachment || details.tables.contains(&table.name);
+    let mut files = schema.list_tables().iter().filter(|it| is_file_table(it) && is_changed(it));
+    let lacks_rights = files.any(|files| {
+        let trees = list_import_trees(&schema, files.id);
+        let is_forbidden = |it: &TableSchema| rights.check_table(&it.name).is_err();
+        schema
+            .list_tables()
+            .iter()
+            .any(|it| trees.contains(&it.get_primary_tree()) && is_forbidden(it))
+    });
+    if lacks_rights && details.kind == CommitKind::Commit {
+        forbid_skipping(transaction);
+    }
+    Ok(())
+}
+
 /// Stores the log details of a commit whose statements have changed `tables`. `statement` is its only
-/// statement, unless it is a transaction or a job.
+/// statement, unless it is a transaction or a job, or has a guard.
 pub(crate) fn attach_statement_details(
     tables: Vec<String>,
     statement: Option<&Statement>,
@@ -136,10 +253,9 @@ pub(crate) fn attach_statement_details(
     let suffix = ScipTable::File.format_name("");
     let may_select_files = tables.iter().any(|name| name.ends_with(&suffix))
         && statement.and_then(Statement::find_deletion_property) != Some("path");
-    let details = CommitDetails::new(CommitKind::Commit, tables);
-    match may_select_files {
-        true => details.attach_with(&encode_row(&Vec::<(TableId, Bytes)>::new()), transaction),
-        false => details.attach(transaction),
+    CommitDetails::new(CommitKind::Commit, tables).attach(transaction);
+    if may_select_files {
+        forbid_skipping(transaction);
     }
 }
 
@@ -149,7 +265,7 @@ pub(super) enum Writer {
     Import,
     /// Mutations, or a statement that deletes one file by its path.
     Commit,
-    /// Any other statements.
+    /// Any other statements, and commits for which no file may be skipped.
     Statement,
     TableLoad,
     /// A restore, a revert or a merge, whose result depends on the rows that precede it.
@@ -245,7 +361,7 @@ impl ConcurrentCommits {
         if other.backdated_version.is_some_and(|version| version < scope.first_version)
             && (own.prunes || other.prunes || keys.iter().any(|key| scope.contains_file(key)))
         {
-            return Err(create_conflict("skipped files for commits that may precede this one"));
+            return Err(create_conflict("must precede it, for a guard or a skipped file"));
         }
         for key in keys {
             // The other import may have created a file that this one would prune.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot};
-use zograph_graph::{Direction, SortOrder, TableSchema, run_concurrently};
+use zograph_graph::{Direction, Schema, SortOrder, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
 use zograph_table::{Entry, FileNamer, KeyRange, Run, RunWriter, ScanOptions, Scanner, TreeId};
 
@@ -39,6 +39,8 @@ pub(super) struct ImportScope {
     pub(super) first_version: u64,
     /// The hashes of their keys. A collision only adds a file that the index does not have.
     key_hashes: BTreeSet<u64>,
+    /// The hashes of those that it prunes.
+    pruned_hashes: BTreeSet<u64>,
     /// Those that another commit has imported or deleted since the import began.
     pub(super) kept_keys: BTreeSet<Bytes>,
     /// The files that the guards of the import name.
@@ -66,6 +68,7 @@ impl ImportScope {
             repository,
             first_version: 0,
             key_hashes,
+            pruned_hashes: pruned_keys.iter().map(|key| hash_key(key)).collect(),
             kept_keys: BTreeSet::new(),
             guarded_keys: BTreeSet::new(),
             is_small: false,
@@ -93,6 +96,31 @@ impl ImportScope {
         }
     }
 
+    /// Lists the tables of users in which the pruned files can own rows.
+    fn list_owned_tables(&self, plan: &LoadPlan, schema: &Schema) -> Vec<Arc<TableSchema>> {
+        let is_imported =
+            |id| plan.tables.get(&id).is_some_and(|it| it.mode == TableMode::Imported);
+        let tables = schema.list_owned_tables(self.record.files);
+        tables.filter(|it| !self.pruned_hashes.is_empty() && !is_imported(it.id)).cloned().collect()
+    }
+
+    /// Adds the writes of rows that a pruned file owns. Its marker does not count as a deletion.
+    pub(super) fn add_owned_row_keys(
+        &self,
+        plan: &LoadPlan,
+        schema: &Schema,
+        keys: &mut ConflictKeyBuilder,
+    ) {
+        let (tables, set) =
+            (self.list_owned_tables(plan, schema), KeySet::Deleted(self.record.files));
+        if !tables.is_empty() {
+            keys.add_key_hashes(set, self.pruned_hashes.iter().copied());
+        }
+        tables
+            .iter()
+            .for_each(|table| keys.add_members(table, WriteKind::Put, KeyPart::Owner, set));
+    }
+
     /// Returns whether the import would delete this row of `files`, which its index lacks.
     pub(super) fn prunes_file(
         &self,
@@ -108,7 +136,7 @@ impl ImportScope {
         self.is_small || self.guarded_keys.contains(key)
     }
 
-    pub(super) fn describe_kept_files(&self, schema: &zograph_graph::Schema) -> Result<KeptFiles> {
+    pub(super) fn describe_kept_files(&self, schema: &Schema) -> Result<KeptFiles> {
         let files = schema.get_table_by_id(self.record.files)?;
         let (mut kept_files, mut byte_count) = (Vec::new(), 0);
         for key in &self.kept_keys {
@@ -207,6 +235,32 @@ async fn copy_imported_edges(
 }
 
 impl Reconciler<'_> {
+    /// Fails if a concurrent commit has written a row that a pruned file owns, since the import has
+    /// not deleted it.
+    #[boxed_future]
+    pub(super) async fn check_rows_of_pruned_files(&self) -> Result<()> {
+        let Some(scope) = &self.plan.import else { return Ok(()) };
+        for table in scope.list_owned_tables(self.plan, self.schema) {
+            let scanner =
+                self.changes.scan_conflicts(self.transaction, table.get_primary_tree())?;
+            let mut scanner = scanner.skip_lost_tombstones();
+            let deleted_rows = self.plan.view_loaded_rows(self.snapshot, table.get_primary_tree());
+            while let Some(changes) = scanner.read_page(self.transaction).await? {
+                for Entry { key, value, .. } in changes {
+                    if let Some(value) = value
+                        && let Some(file) = table.extract_owner_key(&key, &value)?
+                        && scope.pruned_hashes.contains(&hash_key(&file))
+                        && !scope.kept_keys.contains(&file)
+                        && deleted_rows.get_entry(&key).await?.is_none()
+                    {
+                        return Err(self.create_file_conflict(&file));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Withdraws the import's rows of the files `keys`, except its deletions of edges whose
     /// endpoints it deletes too.
     #[boxed_future]

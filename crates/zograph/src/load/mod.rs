@@ -45,12 +45,16 @@ mod upload;
 mod view;
 mod write;
 
-pub(crate) use scip::{is_cleanup_pending, is_repository_key};
+pub(crate) use scip::{
+    RepositoryChanges, RepositoryRecords, is_cleanup_pending, is_repository_key,
+};
 
 pub use api::*;
 pub use export::{ExportRequest, ExportSummary, TableExporter};
 pub(crate) use export::{TableScan, decode_entries};
-pub(crate) use import_log::{attach_statement_details, record_absent_deletions};
+pub(crate) use import_log::{
+    attach_mutation_details, attach_statement_details, restrict_file_deletions,
+};
 pub use inline::SmallImport;
 pub use progress::LoadProgress;
 pub(crate) use publish::evaluate;

@@ -6,7 +6,7 @@ use zograph_commit::{Error, ErrorCode, Result, Transaction};
 use zograph_graph::{Graph, MutationBatch, Schema};
 use zograph_store::boxed_future;
 
-use super::import_log::ImportRecord;
+use super::import_log::{ImportRecord, has_dependent_guard};
 use super::plan::LoadPlan;
 use super::reconcile::Reconciler;
 use super::scip::{FileCommit, list_generation_columns};
@@ -56,12 +56,12 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
             return Err(Error::new(ErrorCode::InvalidRequest, "the load has no runs to publish"));
         }
         LoadPayload::Plan(change_set, plan) => {
-            graph.check_guards(expected_version, preconditions).await?;
+            graph.check_guards(expected_version, preconditions.clone()).await?;
             publish_runs(change_set, *plan, transaction).await?
         }
         LoadPayload::Files(files) => {
             files.check_tables(&graph)?;
-            graph.check_guards(expected_version, preconditions).await?;
+            graph.check_guards(expected_version, preconditions.clone()).await?;
             let (result, record) = files.apply_files(&mut graph).await?;
             graph.finish().await?;
             (result, Some(record), 0)
@@ -71,7 +71,11 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
     let names = result.tables.iter().map(|summary| summary.table.clone()).collect();
     let details = CommitDetails::new(CommitKind::Load, names);
     match import {
-        Some(record) => {
+        Some(mut record) => {
+            let guards = (expected_version, &preconditions[..]);
+            if has_dependent_guard(record.files, guards, transaction).await? {
+                record.backdated_version = Some(0);
+            }
             ImportRecord { generation_columns, ..record }.attach(&details, transaction).await?
         }
         None => details.attach(transaction),

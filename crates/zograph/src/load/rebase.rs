@@ -79,6 +79,9 @@ impl RebasePolicy for LoadRebase<'_> {
             }
             self.plan.add_reference_keys(table, schema, keys);
         }
+        if let Some(scope) = &self.plan.import {
+            scope.add_owned_row_keys(&self.plan, schema, keys);
+        }
     }
 
     async fn resolve_changes(&mut self, changes: &Arc<ConcurrentChanges>) -> Result<()> {

@@ -56,7 +56,7 @@ pub(super) struct Reconciler<'a> {
     pub(super) schema: &'a Schema,
     pub(super) changes: &'a ConcurrentChanges,
     /// Reads `snapshot`.
-    transaction: &'a Transaction,
+    pub(super) transaction: &'a Transaction,
     /// `None` in the committer, which writes no runs.
     namer: Option<&'a FileNamer>,
     patch: Patch,
@@ -113,6 +113,7 @@ impl<'a> Reconciler<'a> {
                 self.check_references(&table, owned, None).await?;
             }
         }
+        self.check_rows_of_pruned_files().await?;
         self.upload_patch().await?;
         Ok(self.patch)
     }

@@ -167,7 +167,7 @@ pub(crate) async fn evaluate(payload: Bytes, transaction: &mut Transaction) -> R
         QueryPayload::Statement(_) | QueryPayload::TypedStatement { .. } => {
             let request = decode_statement(&payload)?;
             let (output, parsed) = request.execute_statement(&mut graph).await?;
-            statement = Some(parsed);
+            statement = request.expected_version.is_none().then_some(parsed);
             encode_result(&convert_output(output, request.typed_results))
         }
         QueryPayload::Transaction(statements) => {

@@ -12,7 +12,7 @@ use crate::harness::{
 use crate::load::fixture::create_request;
 use crate::load::scip::{create_definition, create_document, enlarge_index, import_documents};
 
-fn restrict_database(harness: &Harness, patterns: &[&str]) -> Database {
+pub(crate) fn restrict_database(harness: &Harness, patterns: &[&str]) -> Database {
     let rights = RowRights { table_patterns: patterns.iter().map(|&it| it.to_owned()).collect() };
     harness.database.with_author("bot").with_row_rights(move |_| Some(rights.clone()))
 }

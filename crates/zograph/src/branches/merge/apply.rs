@@ -35,6 +35,7 @@ use crate::{
     },
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
+    load::RepositoryChanges,
     rebase::{ChangeSet, ConcurrentChanges},
 };
 
@@ -70,6 +71,8 @@ pub(in crate::branches) struct MergePlan {
     /// The source's files, if they replace the target's.
     pub(super) adoption: Option<Adoption>,
     pub(super) tables: Vec<TablePlan>,
+    /// What the applied side has changed in the records of SCIP repositories.
+    pub(super) repositories: RepositoryChanges,
     pub(super) runs: Option<MergedRuns>,
     /// A concurrent commit to one of these units or rows makes the plan catch up.
     pub(super) units: UnitHashes,
@@ -166,6 +169,7 @@ impl MergePlan {
             self.add_concurrent_changes(transaction.snapshot(), &concurrent_rows).await?;
         }
         lineage.write(transaction);
+        self.repositories.apply_changes(transaction).await?;
         let outcome = self.apply_changes(transaction, &concurrent_rows).await?;
         let details = CommitDetails::new(self.kind, outcome.tables.clone());
         CommitDetails { source: Some(self.source), ..details }.attach(transaction);

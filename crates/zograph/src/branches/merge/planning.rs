@@ -31,6 +31,7 @@ use crate::{
     },
     cursor::CursorCommits,
     history::Revision,
+    load::RepositoryChanges,
 };
 
 /// A merge with more changed rows or bytes than these is a job.
@@ -100,6 +101,7 @@ impl Merge {
             }
             return Ok((plan, side));
         }
+        plan.repositories = list_repository_changes(states, is_adopting).await?;
         if !is_adopting && !plan.list_guarded_drops().is_empty() {
             side.include_deleted_rows().await?;
         }
@@ -339,6 +341,7 @@ impl Merge {
             table_ancestry,
             adoption: None,
             tables: Vec::new(),
+            repositories: Default::default(),
             runs: None,
             units: UnitHashes::default(),
             modified_rows: Vec::new(),
@@ -430,6 +433,19 @@ async fn decide_conflicts(
         plan.outcome.resolved_count += unit_count + survey.resolved_reference_count;
     }
     Ok(())
+}
+
+/// Compares the records of the applied side, which is the target if it `is_adopting`, with the base's.
+#[boxed_future]
+async fn list_repository_changes(
+    MergeStates { base, source, target }: &MergeStates,
+    is_adopting: bool,
+) -> Result<RepositoryChanges> {
+    let records = if is_adopting { target } else { source }.read_repositories(source).await?;
+    Ok(records.list_changes(match base.list_states().first() {
+        Some(state) => state.read_repositories(source).await?,
+        None => Default::default(),
+    }))
 }
 
 /// Lists the names of the tables that only one of `schemas` has as they are.

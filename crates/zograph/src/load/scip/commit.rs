@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result};
 use zograph_formats::scip::ScipTable;
-use zograph_graph::{Direction, Graph, Value, run_concurrently, run_sorted_lookups};
+use zograph_graph::{ColumnId, Direction, Graph, Value, run_concurrently, run_sorted_lookups};
 use zograph_store::boxed_future;
 use zograph_table::MemoryClass;
 
@@ -121,7 +121,7 @@ impl FileCommit {
     }
 
     pub(in crate::load) async fn apply_files(
-        self,
+        mut self,
         graph: &mut Graph<'_>,
     ) -> Result<(LoadResult, ImportRecord)> {
         let mut tables = BTreeMap::new();
@@ -132,13 +132,18 @@ impl FileCommit {
         let mut writer =
             FileWriter { graph, tables, templates: create_templates()?, counts: BTreeMap::new() };
         let files = Arc::clone(&writer.tables[&ScipTable::File]);
-        self.repository.store_record(&files, writer.graph.transaction_mut()).await?;
         let encode_key = |packed: &PackedFile| {
             files.encode_key(&[
                 files.convert_value(0, packed.file.get("path").cloned().unwrap_or_default())?
             ])
         };
         let keys = self.files.iter().map(encode_key).collect::<Result<Vec<_>>>()?;
+        let pruned_rows = match self.repository.prunes {
+            true => writer.list_pruned_files(&mut self.repository, &keys).await?,
+            false => Vec::new(),
+        };
+        let generation_columns =
+            self.repository.store_record(&files, writer.graph.transaction_mut()).await?;
         let stored_files = writer.read_files(&keys).await?;
         let mut symbols = BTreeMap::new();
         for ((PackedFile { file, rows }, key), stored) in
@@ -156,10 +161,7 @@ impl FileCommit {
             }
         }
         writer.add_missing_symbols(symbols.into_iter().collect()).await?;
-        if self.repository.prunes {
-            let kept_keys = keys.iter().cloned().collect();
-            writer.prune_files(&self.repository, &self.file_values, &kept_keys).await?;
-        }
+        writer.prune_files(pruned_rows, &self.file_values, &generation_columns).await?;
         let changed_tables = writer.counts.into_iter().filter(|(_, counts)| *counts != [0, 0]);
         let tables = changed_tables.map(|(table, [row_count, deleted_row_count])| TableSummary {
             table: table.format_name(&self.table_prefix),
@@ -245,33 +247,45 @@ impl FileWriter<'_, '_> {
         Ok(endpoints)
     }
 
-    /// Deletes the files of the repository other than `kept_keys`.
-    async fn prune_files(
-        &mut self,
-        update: &RepositoryUpdate,
-        file_values: &BTreeMap<String, Value>,
-        kept_keys: &BTreeSet<Bytes>,
-    ) -> Result<()> {
-        let (files, repository) = (Arc::clone(&self.tables[&ScipTable::File]), &update.name);
+    /// Lists the rows of the repository's files other than `kept_keys`, and tells `update` their number.
+    async fn list_pruned_files(
+        &self,
+        update: &mut RepositoryUpdate,
+        kept_keys: &[Bytes],
+    ) -> Result<Vec<(Bytes, Bytes)>> {
+        let (files, repository) = (&self.tables[&ScipTable::File], &update.name);
         let range = files.get_key_prefix_range(&format!("{repository}/"));
         let transaction = self.graph.transaction();
         let rows =
             transaction.scan(files.get_primary_tree(), range, MAX_EXAMINED_FILE_COUNT + 1).await?;
-        let columns = update.compute_record(&files, transaction).await?.generation_columns;
-        let (mut keys, mut markers) = (Vec::new(), Vec::new());
-        for (key, value) in &rows {
-            if !kept_keys.contains(key) && is_prunable(&files, key, value, repository)? {
-                keys.push(key.clone());
-                markers.push(encode_deletion_marker(&files, (key, value), file_values, &columns)?);
+        let (row_count, mut stored_count, mut pruned_rows) = (rows.len(), 0, Vec::new());
+        for (key, value) in rows {
+            if is_prunable(files, &key, &value, repository)? {
+                stored_count += 1;
+                pruned_rows.extend((!kept_keys.contains(&key)).then_some((key, value)));
             }
         }
-        if rows.len() > MAX_EXAMINED_FILE_COUNT || keys.len() > MAX_FILE_COUNT {
+        if row_count > MAX_EXAMINED_FILE_COUNT || pruned_rows.len() > MAX_FILE_COUNT {
             let message =
                 format!("repository {repository:?} has too many files to prune in a commit");
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
-        self.read_files(&keys).await?;
-        for (key, marker) in keys.into_iter().zip(markers) {
+        update.set_pruned_count(pruned_rows.len(), stored_count);
+        Ok(pruned_rows)
+    }
+
+    /// Deletes the files in `rows`, or replaces them by deletion markers.
+    async fn prune_files(
+        &mut self,
+        rows: Vec<(Bytes, Bytes)>,
+        file_values: &BTreeMap<String, Value>,
+        generation_columns: &BTreeSet<ColumnId>,
+    ) -> Result<()> {
+        let files = Arc::clone(&self.tables[&ScipTable::File]);
+        self.read_files(&Vec::from_iter(rows.iter().map(|(key, _)| key.clone()))).await?;
+        for (key, value) in rows {
+            let marker =
+                encode_deletion_marker(&files, (&key, &value), file_values, generation_columns)?;
             self.replace_edges(&key, &BTreeMap::new()).await?;
             self.graph.delete_row(&files, &key, false).await?;
             match marker {

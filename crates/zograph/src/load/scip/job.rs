@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 use zograph_commit::{Result, Transaction};
 use zograph_formats::scip::{FileGraph, ScipTable};
-use zograph_graph::{Direction, Precondition, SortOrder, TableSchema, run_concurrently};
+use zograph_graph::{ColumnId, Direction, Precondition, SortOrder, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, ScanOptions};
 
@@ -57,7 +57,7 @@ struct ImportJob {
     base: Transaction,
     import: Arc<ScipImport>,
     inputs: BTreeMap<ScipTable, Arc<TableInput>>,
-    generation_columns: BTreeSet<String>,
+    generation_columns: BTreeSet<ColumnId>,
 }
 
 /// Uploads the rows that differ from the base snapshot.
@@ -79,16 +79,21 @@ pub(in crate::load) async fn build_import_plan(
     let byte_count = index.documents.iter().map(|document| document.get_byte_count()).sum();
     context.progress.start_phase("reading", Some(byte_count));
     let base = Transaction::read_only(context.base.clone());
-    let repository = RepositoryUpdate::new(&import, preconditions);
-    let record = repository.compute_record(&inputs[&ScipTable::File].table, &base).await?;
-    let job = Arc::new(ImportJob {
+    let mut repository = RepositoryUpdate::new(&import, preconditions);
+    let mut job = ImportJob {
         context: context.clone(),
         base,
         import: import.clone(),
         inputs,
-        generation_columns: record.generation_columns,
-    });
-    let removed_keys = if options.prune { job.list_removed_files().await? } else { Vec::new() };
+        generation_columns: BTreeSet::new(),
+    };
+    let (removed_keys, stored_count) =
+        if options.prune { job.list_removed_files().await? } else { Default::default() };
+    repository.set_pruned_count(removed_keys.len(), stored_count);
+    let record = repository.compute_record(job.get_table(ScipTable::File), &job.base).await?;
+    import.check_shrinkage(stored_count)?;
+    job.generation_columns = record.generation_columns;
+    let job = Arc::new(job);
 
     let task_job = job.clone();
     let start_group = move |documents| {
@@ -316,8 +321,8 @@ impl ImportJob {
         sorters.iter_mut().try_for_each(RowSorter::flush_rows)
     }
 
-    /// Lists the keys of the repository's files that the index does not have, unless they are too many.
-    async fn list_removed_files(&self) -> Result<Vec<Bytes>> {
+    /// Lists the keys of the repository's files that the index does not have, and counts all its files.
+    async fn list_removed_files(&self) -> Result<(Vec<Bytes>, usize)> {
         let (files, index) = (self.get_table(ScipTable::File), &self.import.index);
         let range = files.get_key_prefix_range(&format!("{}/", index.repository));
         let mut scanner =
@@ -334,8 +339,7 @@ impl ImportJob {
                 keys.extend(position.is_err().then_some(key));
             }
         }
-        self.import.check_shrinkage(stored_count)?;
-        Ok(keys)
+        Ok((keys, stored_count))
     }
 
     async fn sort_changes(self: &Arc<Self>, changes: Vec<FileChange>) -> Result<()> {

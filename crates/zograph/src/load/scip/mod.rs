@@ -16,7 +16,7 @@ mod repository;
 mod rows;
 mod tables;
 
-pub(crate) use repository::is_repository_key;
+pub(crate) use repository::{RepositoryChanges, RepositoryRecords, is_repository_key};
 pub(crate) use tables::is_cleanup_pending;
 
 use std::sync::Arc;

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
-use zograph_graph::{ColumnType, Direction, ScalarType, TableSchema, Value, is_lower_value};
+use zograph_graph::{
+    ColumnId, ColumnType, Direction, ScalarType, TableSchema, Value, is_lower_value,
+};
 
 use super::ScipImport;
 
 /// The `content_hash` of a `File` row that stands for a deleted file.
 const DELETED_CONTENT_HASH: &str = "deleted";
-/// The name in the manual. It needs no record of a guard, which a merge or an upgrade does not bring.
+/// The name in the manual. It needs no record of a guard, which a load does not bring.
 const CONVENTIONAL_GENERATION_COLUMN: &str = "generation";
 /// A repository may always shrink by this many files. An import without a job prunes fewer.
 const MAX_UNCHECKED_SHRINKAGE: usize = 100;
@@ -46,7 +48,7 @@ pub(super) fn encode_deletion_marker(
     files: &TableSchema,
     (key, stored): (&[u8], &[u8]),
     file_values: &BTreeMap<String, Value>,
-    generation_columns: &BTreeSet<String>,
+    generation_columns: &BTreeSet<ColumnId>,
 ) -> Result<Option<Bytes>> {
     use ScalarType::{Date, Float64, Int64, Timestamp};
     let (mut row, mut has_generation) =
@@ -64,7 +66,7 @@ pub(super) fn encode_deletion_marker(
                     ColumnType::Scalar(Int64 | Float64 | Date | Timestamp)
                 );
                 let is_generation = name == CONVENTIONAL_GENERATION_COLUMN
-                    || generation_columns.contains(name)
+                    || generation_columns.contains(&column.id)
                     || given.is_some() && is_ordered;
                 match given.transpose()? {
                     Some(given)

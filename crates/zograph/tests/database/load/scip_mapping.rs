@@ -265,6 +265,11 @@ async fn another_project_root_with_the_same_name_needs_the_repository_option() {
         database.revert_commit(parse(json!({"version": version}))).await.unwrap();
         let error = import(other, "main", json!({"prune": true})).await.unwrap_err();
         assert_error(&error, ErrorCode::InvalidRequest, &["--repository"]);
+        import(own, "main", json!({})).await.unwrap();
+
+        database.restore_version(parse(json!({"version": version}))).await.unwrap();
+        import(own, "main", json!({})).await.unwrap_err();
+        import(other, "main", json!({"prune": true})).await.unwrap();
         query_rows(&database, "MATCH (f:File) DELETE f").await;
         import(own, "main", json!({})).await.unwrap();
     }
@@ -305,18 +310,53 @@ async fn prune_refuses_an_index_that_lacks_its_last_document() {
     assert!(result.is_err(), "the truncated index pruned a file");
 }
 
-/// A known issue: see `journal/bug-import-overwrites-project-with-same-name.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the other project pruned the files")]
-async fn another_project_root_is_refused_for_files_without_a_recorded_root() {
+async fn create_file_without_recorded_root() -> Database {
     let database = Cluster::new(1).open_database().await;
     import_documents(&database, vec![], false).await.unwrap();
     // Like an import by an earlier release, this writes no record.
     let row = json!({"path": "server/shop.py", "repository": "server", "content_hash": ""});
     commit_json(&database, json!([{"op": "insert", "table": "File", "row": row}])).await.unwrap();
-    let result =
-        import_with_prune(&database, encode_empty_file("file:///bank/server", "a.py")).await;
-    assert!(result.is_err(), "the other project pruned the files");
+    database
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_project_root_is_refused_for_files_without_a_recorded_root() {
+    let database = create_file_without_recorded_root().await;
+    let documents = vec![create_document("a.py", vec![])];
+    for documents in [documents.clone(), enlarge_index(documents)] {
+        let result = import_with_prune(&database, encode_project("file:///bank/server", documents));
+        assert_error(&result.await.unwrap_err(), ErrorCode::InvalidRequest, &["--repository"]);
+    }
+    import_with_prune(&database, encode_empty_file("file:///shop/server", "shop.py"))
+        .await
+        .unwrap();
+    // The root is known now.
+    import_with_prune(&database, encode_empty_file("file:///shop/server", "b.py")).await.unwrap();
+}
+
+/// A known issue: see `journal/bug-import-overwrites-project-with-same-name.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the other project overwrote the file")]
+async fn another_project_with_the_same_paths_is_refused_for_files_without_a_recorded_root() {
+    let database = create_file_without_recorded_root().await;
+    let index = encode_empty_file("file:///bank/server", "shop.py");
+    let result = import_with_prune(&database, index).await;
+    assert!(result.is_err(), "the other project overwrote the file");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_brings_the_project_root() {
+    let database = Cluster::new(1).open_database().await;
+    database.create_branch(parse(json!({"branch": "fork"}))).await.unwrap();
+    // Both sides create the tables.
+    import_documents(&database, vec![], false).await.unwrap();
+    let index = create_input("index.scip", encode_empty_file("file:///shop/server", "a.py"));
+    let content = LoadContent::Scip(index, parse(json!({})));
+    let request = LoadRequest { branch: "fork".into(), content, ..Default::default() };
+    database.load(request).await.unwrap();
+    database.merge_branch(parse(json!({"source": "fork"}))).await.unwrap();
+    let result = import_with_prune(&database, encode_empty_file("file:///bank/server", "a.py"));
+    assert_error(&result.await.unwrap_err(), ErrorCode::InvalidRequest, &["/shop/server"]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -341,4 +381,16 @@ async fn distinct_symbols_and_files_have_distinct_keys() {
     let documents = ["file:///shop/%FE", "file:///shop/%FF"].map(|it| create_document(it, vec![]));
     let result = import_with_prune(&database, encode_project("file:///shop", documents.into()));
     assert_error(&result.await.unwrap_err(), ErrorCode::InvalidRequest, &["not UTF-8"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_without_documents_has_limits_on_its_name_and_root() {
+    let database = Cluster::new(1).open_database().await;
+    let long_name = "x".repeat(5_000);
+    for (root, name) in [("/shop", &*long_name), (&*format!("/{long_name}"), "shop")] {
+        let index = create_input("index.scip", encode_project(root, vec![]));
+        let content = LoadContent::Scip(index, parse(json!({"repository": name})));
+        let result = database.load(LoadRequest { content, ..Default::default() }).await;
+        assert_error(&result.unwrap_err(), ErrorCode::LimitExceeded, &["4096 bytes"]);
+    }
 }

@@ -5,7 +5,6 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -17,7 +16,9 @@ use super::{Committer, spill};
 use crate::format::AttemptId;
 use crate::format::{Control, LogState, Record};
 use crate::operations::{Request, decide_request, find_replay};
-use crate::state::{CheckpointReads, Meter, PreparedRows, ReadSet, RowUpdate, Validity};
+use crate::state::{
+    CheckpointReads, LeaseRequest, Meter, PreparedRows, ReadSet, RowUpdate, Validity,
+};
 use crate::{
     Error, ErrorCode, MAX_COMMIT_BYTES, Receipt, Result, Snapshot, Transaction, compute_digest,
 };
@@ -65,8 +66,7 @@ pub(super) struct Evaluation {
     pub(super) record: Record,
     pub(super) rows: PreparedRows,
     pub(super) reads: ReadSet,
-    /// What stays reserved for the next plan of a refused write, and for how long.
-    pub(super) lease_request: Option<Box<(ReadSet, Duration)>>,
+    pub(super) lease_request: Option<Box<LeaseRequest>>,
     /// They have been applied to the values at `base`.
     row_updates: Vec<RowUpdate>,
     /// Whether the outcome may depend on any job or bulk edit, rather than on the rows alone.

@@ -6,13 +6,17 @@
 //!
 //! A lease that asks for more than [`MAX_LEASE_DURATION`] is **renewable**: it continues for as long as
 //! its job repeats the request. Writes cannot wait that long, so they are refused.
+//!
+//! The holder of an earlier lease passes the later ones, and their keys cannot be compared. So a job's
+//! first lease starts at once, and one that has failed under it asks for an **exclusive** lease, which
+//! waits until the others have ended. While one waits, new leases wait behind it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::reservations::Ticket;
+use super::reservations::{Coverage, Ticket};
 use crate::flow::{Cost, MAX_COST_UNITS, PerClass};
 use crate::format::JobId;
 use crate::{MAX_LEASE_DURATION, Write};
@@ -25,9 +29,13 @@ const MAX_WAITING_UNITS: PerClass<usize> = PerClass([1024, 4 * MAX_COST_UNITS]);
 struct Lease {
     write_id: String,
     job: Option<JobId>,
+    /// The version of the branch at `started_at`.
+    version: u64,
     started_at: Instant,
     deadline: Instant,
     is_renewable: bool,
+    /// A request for an exclusive lease has found this one.
+    has_queue: bool,
     /// A write with `write_id` has the lease's ticket and is not decided. The lease cannot end then.
     is_in_use: bool,
     waiting_units: PerClass<usize>,
@@ -52,28 +60,43 @@ impl Leases {
         self.0.get_mut(&ticket).map(|lease| lease.is_in_use = false).is_some()
     }
 
-    /// Starts or extends the lease of `write`, and returns its ticket.
+    pub(super) fn is_lease(&self, ticket: Ticket) -> bool {
+        self.0.contains_key(&ticket)
+    }
+
+    /// Returns the lease that must end before `write_id` gets a new one.
+    pub(super) fn join_queue(&mut self, write_id: &str, is_exclusive: bool) -> Option<Ticket> {
+        let mut others = self.0.iter_mut().rev().filter(|(_, lease)| lease.write_id != write_id);
+        let (ticket, lease) = others.find(|(_, lease)| is_exclusive || lease.has_queue)?;
+        lease.has_queue = true;
+        Some(*ticket)
+    }
+
+    /// Starts the lease of `write` at `version` of the branch, or extends it.
     pub(super) fn grant_lease(
         &mut self,
         write: &Write,
         duration: Duration,
+        version: u64,
         issue_ticket: impl FnOnce() -> Ticket,
-    ) -> Ticket {
+    ) -> (Ticket, Coverage) {
         let now = Instant::now();
         let held = self.0.iter().find(|(_, lease)| lease.write_id == write.write_id);
         let ticket = held.map_or_else(issue_ticket, |(ticket, _)| *ticket);
         let lease = self.0.entry(ticket).or_insert_with(|| Lease {
             write_id: write.write_id.clone(),
             job: write.job,
+            version,
             started_at: now,
             deadline: now,
             is_renewable: duration > MAX_LEASE_DURATION,
+            has_queue: false,
             is_in_use: false,
             waiting_units: PerClass::default(),
         });
         let start = if lease.is_renewable { now } else { lease.started_at };
         lease.deadline = start + (now - start).saturating_add(duration).min(MAX_LEASE_DURATION);
-        ticket
+        (ticket, Coverage::Lease { version: lease.version })
     }
 
     /// Counts a request of `cost` that waits for `holder`. Returns false if it must be refused.

@@ -3,7 +3,7 @@
 //!
 //! The request reserves what it read. Later requests whose records would change that wait until it
 //! is sequenced, and all others pass. A request waits only for earlier ones, so none deadlocks or
-//! starves, and a waiting request reserves nothing. Validation alone decides what commits: a
+//! starves, and a waiting request reserves nothing but its lease. Validation alone decides what commits: a
 //! reservation only orders the candidates.
 
 use std::collections::BTreeMap;
@@ -15,10 +15,20 @@ use crate::state::{PreparedRows, ReadSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Ticket(pub(super) u64);
 
+/// The edits that a reservation delays, besides those of the trees that it has read.
+#[derive(Clone, Copy)]
+pub(super) enum Coverage {
+    /// Drops of any tree, which invalidate every evaluation.
+    Reads,
+    /// Also the jobs, the bounds and every bulk edit.
+    Control,
+    /// Rewrites of those trees that drop tombstones after `version`, from which a plan catches up.
+    Lease { version: u64 },
+}
+
 struct Reservation<Waiter> {
     reads: ReadSet,
-    /// Whether the holder also depends on the jobs, the bounds and every bulk edit.
-    covers_control: bool,
+    coverage: Coverage,
     /// An earlier request, which no reservation stops, has been sequenced since it was made.
     is_overtaken: bool,
     waiters: Vec<(Ticket, Waiter)>,
@@ -35,10 +45,13 @@ impl<Waiter> Default for Reservations<Waiter> {
 impl<Waiter> Reservation<Waiter> {
     fn conflicts_with(&self, record: &Record, rows: &PreparedRows) -> bool {
         let ReadSet { depends_on_version, depends_on_position, .. } = self.reads;
-        let is_conflicting_edit = |edit: &Edit| match edit {
-            _ if self.covers_control => edit.invalidates_evaluations(),
-            Edit::Bulk(bulk) => {
-                bulk.runs.is_empty() || !self.reads.get_tree_reads(bulk.tree).is_empty()
+        let has_read = |tree| !self.reads.get_tree_reads(tree).is_empty();
+        let is_conflicting_edit = |edit: &Edit| match (self.coverage, edit) {
+            (Coverage::Control, _) => edit.invalidates_evaluations(),
+            (Coverage::Reads, Edit::Bulk(bulk)) if bulk.runs.is_empty() => true,
+            (_, Edit::Bulk(bulk)) => has_read(bulk.tree),
+            (Coverage::Lease { version }, Edit::Rewrite(rewrite)) => {
+                rewrite.purged_version > version && has_read(rewrite.tree)
             }
             _ => false,
         };
@@ -60,9 +73,9 @@ impl<Waiter> Reservations<Waiter> {
     }
 
     /// Reserves `reads` for `ticket`, in place of what it has reserved before.
-    pub(super) fn reserve_reads(&mut self, ticket: Ticket, reads: ReadSet, covers_control: bool) {
+    pub(super) fn reserve_reads(&mut self, ticket: Ticket, reads: ReadSet, coverage: Coverage) {
         let waiters = self.0.remove(&ticket).map(|held| held.waiters).unwrap_or_default();
-        self.0.insert(ticket, Reservation { reads, covers_control, is_overtaken: false, waiters });
+        self.0.insert(ticket, Reservation { reads, coverage, is_overtaken: false, waiters });
     }
 
     /// The latest of the requests before `ticket` whose reserved reads `record`, with its `rows`,

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
 use super::leases::Leases;
-use super::reservations::{Reservations, Ticket};
+use super::reservations::{Coverage, Reservations, Ticket};
 use crate::context::MAX_READ_RETRIES;
 use crate::flow::PerClass;
 use crate::format::{AttemptId, Reply};
@@ -175,14 +175,21 @@ impl Sequencer {
         self.inherit_lease(&mut queued);
         loop {
             let Evaluation { record, rows, .. } = &evaluation;
-            if let Some(holder) = self.reservations.find_holder(queued.ticket, record, rows) {
+            let preceding_lease = self.find_preceding_lease(&mut queued, &evaluation);
+            let find_holder = || self.reservations.find_holder(queued.ticket, record, rows);
+            if let Some(holder) = preceding_lease.or_else(find_holder) {
                 self.committer.scope.increment_counter(Counter::ReservationWaits);
-                if !self.leases.admit_waiter(holder, queued.request.get_cost()) {
+                // Only a request for a lease waits for several leases in turn.
+                let is_late = preceding_lease.is_some()
+                    && Instant::now() + crate::MAX_LEASE_DURATION >= queued.deadline;
+                if is_late || !self.leases.admit_waiter(holder, queued.request.get_cost()) {
                     let message = "many writes wait for a job that is about to commit their rows";
                     evaluation.decline(Error::new(ErrorCode::Throttled, message));
                     return self.finish_request(queued, evaluation);
                 }
-                self.release_reservation(queued.ticket);
+                if !self.leases.is_lease(queued.ticket) {
+                    self.release_reservation(queued.ticket);
+                }
                 self.committer.attempts.lock().begin_reservation_wait(queued.id);
                 return self.reservations.add_waiter(holder, queued.ticket, (queued, evaluation));
             }
@@ -217,6 +224,23 @@ impl Sequencer {
         }
     }
 
+    /// If `queued` asks for a lease that must follow those of other jobs, ends its own, gives it a new
+    /// ticket, and returns the lease that it waits for.
+    fn find_preceding_lease(
+        &mut self,
+        queued: &mut QueuedRequest,
+        evaluation: &Evaluation,
+    ) -> Option<Ticket> {
+        let request = evaluation.lease_request.as_ref()?;
+        if !request.is_exclusive && self.leases.is_lease(queued.ticket) {
+            return None;
+        }
+        self.leases.finish_use(queued.ticket, false);
+        let ticket = std::mem::replace(&mut queued.ticket, self.committer.issue_ticket());
+        self.release_reservation(ticket);
+        self.leases.join_queue(&queued.request.get_write()?.write_id, request.is_exclusive)
+    }
+
     /// Gives a write the ticket of the lease of its write ID, and with it the reservation.
     fn inherit_lease(&mut self, queued: &mut QueuedRequest) {
         let Some(write) = queued.request.get_write() else { return };
@@ -234,11 +258,13 @@ impl Sequencer {
         }
         let request = evaluation.lease_request.take().filter(|_| needs_new_plan);
         if let Some((request, write)) = request.zip(queued.request.get_write()) {
-            let (reads, duration) = *request;
+            let (version, issue_ticket) =
+                (self.group.snapshot.version(), || self.committer.issue_ticket());
             // A new ticket follows all admitted requests, so none waits for two leases of one job.
-            let ticket = self.leases.grant_lease(write, duration, || self.committer.issue_ticket());
+            let (ticket, coverage) =
+                self.leases.grant_lease(write, request.duration, version, issue_ticket);
             self.committer.scope.increment_counter(Counter::Reservations);
-            self.reservations.reserve_reads(ticket, reads, false);
+            self.reservations.reserve_reads(ticket, request.reads, coverage);
         }
     }
 
@@ -287,7 +313,8 @@ impl Sequencer {
                 queued.contended_trees.push(tree);
             }
             reads.add_whole_trees(&queued.contended_trees);
-            self.reservations.reserve_reads(queued.ticket, reads, depends_on_control);
+            let coverage = if depends_on_control { Coverage::Control } else { Coverage::Reads };
+            self.reservations.reserve_reads(queued.ticket, reads, coverage);
         }
         self.committer.spawn_evaluation(queued, evaluating);
         None

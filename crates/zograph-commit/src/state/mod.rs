@@ -26,6 +26,7 @@ pub(crate) use read_set::{GuardCheck, ReadSet, Validity};
 pub(crate) use row_update::RowUpdate;
 pub use snapshot::Snapshot;
 pub(crate) use snapshot_list::SnapshotList;
+pub(crate) use transaction::LeaseRequest;
 pub use transaction::{
     MAX_COMMIT_BYTES, MAX_LEASE_DURATION, ScanPage, Transaction, WriteVisibility,
 };

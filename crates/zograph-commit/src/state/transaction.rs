@@ -28,6 +28,13 @@ pub const MAX_COMMIT_BYTES: usize = 256 << 20;
 /// of the time in which the committer evaluates a request.
 pub const MAX_LEASE_DURATION: Duration = Duration::from_secs(10);
 
+/// What stays reserved for the next plan of a refused write, and for how long.
+pub(crate) struct LeaseRequest {
+    pub(crate) reads: ReadSet,
+    pub(crate) duration: Duration,
+    pub(crate) is_exclusive: bool,
+}
+
 /// The memory of an entry besides its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 64;
 
@@ -99,6 +106,7 @@ pub struct Transaction {
     /// Whether the evaluator has checked that the collector cannot delete the runs it adds.
     pub(crate) has_checked_files: bool,
     lease_duration: Option<Duration>,
+    is_lease_exclusive: bool,
 }
 
 impl Transaction {
@@ -167,6 +175,7 @@ impl Transaction {
             log_details: Bytes::new(),
             has_checked_files: false,
             lease_duration: None,
+            is_lease_exclusive: false,
         }
     }
 
@@ -517,6 +526,12 @@ impl Transaction {
         self.lease_duration = Some(duration);
     }
 
+    /// Makes a requested lease replace that of its write ID, once those of all others have ended. If that
+    /// takes too long, the write is refused with [`ErrorCode::Throttled`].
+    pub fn make_lease_exclusive(&mut self) {
+        self.is_lease_exclusive = true;
+    }
+
     /// Limits a requested lease to the trees for which `may_lease` holds.
     pub fn restrict_lease(&mut self, may_lease: impl Fn(TreeId) -> bool) {
         if self.has_lease_request() {
@@ -530,11 +545,13 @@ impl Transaction {
     }
 
     /// Takes the reads and the duration, if [`Self::request_lease`] was called.
-    pub(crate) fn take_lease_request(&mut self) -> Option<Box<(ReadSet, Duration)>> {
+    pub(crate) fn take_lease_request(&mut self) -> Option<Box<LeaseRequest>> {
         let duration = self.lease_duration?;
         let mut reads = self.read_set.take()?.into_inner();
+        // The cancellation of the job and the fence of its write ID must not wait for its lease.
+        reads.retain_trees(|tree| !crate::format::is_system_tree(tree));
         reads.sort();
-        Some(Box::new((reads, duration)))
+        Some(Box::new(LeaseRequest { reads, duration, is_exclusive: self.is_lease_exclusive }))
     }
 
     /// Forgets the reads of keys so far, and returns ranges that cover them: for each tree, up to

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
-use zograph_commit::{MAX_LEASE_DURATION, Result, Transaction};
+use zograph_commit::{ErrorCode, MAX_LEASE_DURATION, Result, Transaction, WriteError};
 use zograph_store::{Task, boxed_future};
 
 use super::{conflict_keys::ConflictKeys, request_catch_up};
@@ -17,14 +17,20 @@ use crate::write::WriteOptions;
 
 /// Two renewals in a row can fail before a lease expires.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
+/// The pause after a request that could not wait for the lease of another job.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A lease lasts twice as long as the last attempt took, plus this time.
 const LEASE_MARGIN: Duration = Duration::from_secs(2);
 
 /// Evaluates a request for a lease, given without its first byte. It never commits.
 pub(crate) fn evaluate_lease(payload: &[u8], transaction: &mut Transaction) -> Result<Bytes> {
-    let (keys, duration): (Arc<ConflictKeys>, Duration) = decode_payload(payload)?;
+    let (keys, duration, is_exclusive): (Arc<ConflictKeys>, Duration, bool) =
+        decode_payload(payload)?;
     keys.list_trees().for_each(|tree| transaction.watch_writes(tree, keys.clone()));
     transaction.request_lease(duration);
+    if is_exclusive {
+        transaction.make_lease_exclusive();
+    }
     Err(request_catch_up())
 }
 
@@ -43,24 +49,31 @@ impl LeaseRenewal {
     }
 }
 
-/// Takes a lease of `keys` for an attempt like the last, which took `attempt_time`. Returns its
-/// renewal if it needs one.
+/// Takes a lease of `keys` for an attempt like the last, which took `attempt_time`. If it
+/// `is_exclusive`, waits for the leases of all other jobs. Returns its renewal if it needs one.
 #[boxed_future]
 pub(super) async fn acquire_lease(
     database: &Database,
     options: WriteOptions,
     keys: &Arc<ConflictKeys>,
     attempt_time: Duration,
+    is_exclusive: bool,
 ) -> Option<LeaseRenewal> {
     // Writes wait for an attempt that fits into one lease, and are refused only beside a longer one.
     let max_duration =
         if attempt_time > MAX_LEASE_DURATION { Duration::MAX } else { MAX_LEASE_DURATION };
     let duration = (2 * attempt_time + LEASE_MARGIN).min(max_duration);
-    let payload = PayloadKind::Lease.encode_plan(&(keys, duration));
+    let [first_payload, payload] =
+        [is_exclusive, false].map(|it| PayloadKind::Lease.encode_plan(&(keys, duration, it)));
     // A lease lets the writes pass that were admitted before it. The reply to the second request
     // follows their publication, so the next snapshot has them.
-    for _ in 0..2 {
-        _ = database.submit_write(options.clone(), payload.clone()).await;
+    for payload in [&first_payload, &payload] {
+        while let Err(WriteError::Refused(error) | WriteError::Undecided(error)) =
+            database.submit_write(options.clone(), payload.clone()).await
+            && error.code == ErrorCode::Throttled
+        {
+            sleep(RETRY_DELAY).await;
+        }
     }
     if duration <= MAX_LEASE_DURATION {
         return None;

@@ -5,8 +5,8 @@
 //! which gives it a later base. The committer does the same for the last few commits, or refuses.
 //!
 //! One rule guarantees progress. A job that has failed three times takes a lease of its conflict
-//! keys, so that it works on a state that cannot change. Only writes of those keys wait for it. See
-//! `journal/rebase.md`.
+//! keys, so that it works on a state that cannot change. Only writes of those keys wait for it. If it
+//! fails again, another lease may be the cause, so it waits for all others. See `journal/rebase.md`.
 //!
 //! | Module | Job |
 //! |---|---|
@@ -88,6 +88,7 @@ pub(crate) struct Rebase {
     attempt_start: Instant,
     /// Those of the latest plan.
     keys: Option<Arc<ConflictKeys>>,
+    has_taken_lease: bool,
     lease_renewal: Option<LeaseRenewal>,
     /// A plan has left this process without a decision, so it may commit.
     pub(crate) has_undecided_write: bool,
@@ -102,6 +103,7 @@ impl Rebase {
             plan_count: 1,
             attempt_start: Instant::now(),
             keys: None,
+            has_taken_lease: false,
             lease_renewal: None,
             has_undecided_write: false,
         }
@@ -260,8 +262,10 @@ impl Rebase {
         self.stop_lease_renewal().await;
         if let Some(keys) = self.keys.as_ref().filter(|_| self.needs_lease()) {
             let options = WriteOptions { job: job.map(Job::id), ..self.options.clone() };
+            let is_exclusive = std::mem::replace(&mut self.has_taken_lease, true);
             self.lease_renewal =
-                lease::acquire_lease(&self.database, options, keys, attempt_time).await;
+                lease::acquire_lease(&self.database, options, keys, attempt_time, is_exclusive)
+                    .await;
         }
     }
 

@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 use zograph::load::{LoadMode, LoadOptions};
 use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
-use zograph_commit::{Counter, Evaluator, Node, Transaction};
+use zograph_commit::{Counter, Evaluator, Node, Transaction, Write};
+use zograph_graph::Schema;
 
 use crate::delayed_store::create_delayed_store;
 use crate::harness::*;
@@ -22,6 +23,9 @@ use crate::load::fixture::create_request;
 use crate::load::scip::{create_document, create_import, create_reference, enlarge_index};
 
 const EVALUATION_DELAY: Duration = Duration::from_millis(400);
+/// Starts a payload that takes a lease of the table whose name follows.
+const LEASE_PREFIX: &str = "lease ";
+const LEASE_DURATION: Duration = Duration::from_secs(8);
 
 /// The branch `work` changes the unit `a`, deletes `gone`, and adds an edge to `target`. It also has
 /// enough other rows for a job.
@@ -61,6 +65,15 @@ struct SlowEvaluator {
 #[async_trait]
 impl Evaluator for SlowEvaluator {
     async fn evaluate(&self, payload: &Bytes, transaction: &mut Transaction) -> Result<Bytes> {
+        if let Some(name) = payload.strip_prefix(LEASE_PREFIX.as_bytes()) {
+            let schema = Schema::read_snapshot(transaction.snapshot()).await?;
+            transaction
+                .watch_tree(schema.get_table(str::from_utf8(name).unwrap())?.get_primary_tree());
+            transaction.request_lease(LEASE_DURATION);
+            return Err(
+                zograph::Error::new(zograph::ErrorCode::Conflict, "stale").with_new_plan_request()
+            );
+        }
         let result = PayloadEvaluator.evaluate(payload, transaction).await;
         let has_job = !transaction.snapshot().get_control().jobs.is_empty();
         if has_job
@@ -365,9 +378,8 @@ async fn a_small_merge_lands_beside_schema_changes_and_rows_that_would_dangle() 
 }
 
 /// Each merge changes the schema, and each update a row that all read, so one commit makes all other
-/// plans stale. A known issue: the holder of an earlier lease passes the later ones.
+/// plans stale.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "code: Conflict")]
 async fn simultaneous_jobs_that_invalidate_each_other_all_land() {
     let harness = &create_slow_database().await;
     let branches = Vec::from_iter((0..24).map(|index| format!("branch{index}")));
@@ -381,4 +393,55 @@ async fn simultaneous_jobs_that_invalidate_each_other_all_land() {
     let update = "MATCH (f:File), (first:File {path: 'kept'}) SET f.size = first.size + 1";
     try_join_all((0..12).map(|_| run_statement(harness, "main", update, true))).await.unwrap();
     assert_eq!(harness.get_file("main", "gone").await["size"], 13);
+}
+
+async fn take_lease(harness: &Harness, write_id: &str, table: &str) {
+    let payload = format!("{LEASE_PREFIX}{table}").into();
+    let write = Write { write_id: write_id.to_owned(), payload, ..Write::default() };
+    harness.database.node().get_branch("main").unwrap().write(write).await.unwrap_err();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_delays_neither_a_first_lease_nor_the_fence_of_its_write_id() {
+    let ((harness, _), start) = (create_database().await, Instant::now());
+    take_lease(&harness, "first", "Item").await;
+    take_lease(&harness, "second", "Symbol").await;
+    let request = parse(json!({"write_id": "first", "cancel": true}));
+    harness.database.get_write_status(request).await.unwrap();
+    assert!(start.elapsed() < LEASE_DURATION / 2, "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_delays_only_the_drop_of_its_own_table() {
+    let (harness, _) = create_database().await;
+    take_lease(&harness, "lease", "Item").await;
+    for (table, is_delayed) in [("Symbol", false), ("Item", true)] {
+        let start = Instant::now();
+        run_statement(&harness, "main", &format!("DROP TABLE {table}"), false).await.unwrap();
+        assert_eq!(start.elapsed() > LEASE_DURATION / 2, is_delayed, "{table}");
+    }
+}
+
+/// Each compaction drops tombstones that are newer than the plan.
+#[tokio::test(start_paused = true)]
+async fn jobs_land_beside_compactions_that_drop_tombstones() {
+    for kind in [
+        JobKind::Merge("fail"),
+        JobKind::Statement("MATCH (s:Symbol {id: 's'}), (a:File {path: 'a'}) SET s.size = a.size"),
+    ] {
+        let (harness, _) = create_database().await;
+        let compact_files = async {
+            for index in 0.. {
+                harness.commit("main", json!([upsert_file("unrelated", index)])).await;
+                let request = json!({"table": "File", "drop_tombstones": true, "parallelism": 1});
+                harness.database.compact_tables(parse(request)).await.unwrap();
+                sleep(EVALUATION_DELAY / 8).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = Box::pin(run_job(&harness, kind)) => assert!(outcome.is_ok(), "{outcome:?}"),
+            () = compact_files => unreachable!(),
+        }
+    }
 }

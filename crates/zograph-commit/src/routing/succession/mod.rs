@@ -60,7 +60,7 @@ impl Router {
         stall_start: Option<Instant>,
         get_evidence: &(dyn Fn() -> Evidence + Sync),
     ) {
-        let (epoch, mut last_sequence) = (head.epoch, None);
+        let (epoch, mut first_sequence, mut last_sequence) = (head.epoch, None, None);
         let mut rule = TakeoverRule::new(stall_start, self.scope.store().get_median_put_latency());
         let (mut read_timeout, mut probe_timeout) = (STALL_TIMEOUT / 2, STALL_TIMEOUT);
         while let Some(stored) = self.heads.get_latest().filter(|it| it.head.is_held_by(epoch)) {
@@ -78,7 +78,10 @@ impl Router {
                         continue;
                     };
                     let sequence = self.heads.guard.get_sequence();
-                    if last_sequence.is_some_and(|last| last < sequence) {
+                    // The swap that a failed committer had in flight can still land, but no second one.
+                    if sequence > *first_sequence.get_or_insert(sequence) + 1
+                        && last_sequence.is_some_and(|last| last < sequence)
+                    {
                         self.peers.update_link(epoch, |link| link.record_swap(Instant::now()));
                     }
                     let has_advanced =

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use zograph_cluster::{Peer, Priority, WorkContext};
 use zograph_table::MemoryClass;
@@ -17,10 +17,13 @@ use crate::flow::SizeClass;
 use crate::replica::{PREFETCH_TIMEOUT, PrefetchRequest, PrefetchWrite};
 use crate::{Counter, Snapshot};
 
-/// Writes are spread over this many responsive replicas.
-const REPLICA_COUNT: usize = 8;
+/// Writes are spread over this many responsive replicas. Each fills its own cache with the same blocks,
+/// so every further one adds the cost of a cold start.
+const REPLICA_COUNT: usize = 4;
 
-/// Further writes wait in the committer's queue, which is bounded and refuses overdue ones.
+/// The range of the limit on the calls in flight. Further writes wait in the committer's queue, which is
+/// bounded and refuses overdue ones. In a replica's queue they would time out, and waste its work.
+const MIN_CALL_COUNT: usize = 128;
 const MAX_CALL_COUNT: usize = 1024;
 
 /// A larger call would delay the small ones on its connection.
@@ -69,6 +72,8 @@ pub(super) struct Delegator {
     pub(super) quota: ColdWriteQuota,
     ranking: Mutex<Ranking>,
     call_permits: Arc<Semaphore>,
+    /// The permits of `call_permits`, including those in use.
+    call_limit: AtomicUsize,
 }
 
 /// A call that is ready to be sent.
@@ -145,12 +150,34 @@ impl Delegator {
         Self {
             quota: ColdWriteQuota::new(cold_writes_per_s),
             ranking: Mutex::default(),
-            call_permits: Arc::new(Semaphore::new(MAX_CALL_COUNT)),
+            call_permits: Arc::new(Semaphore::new(MIN_CALL_COUNT)),
+            call_limit: MIN_CALL_COUNT.into(),
         }
     }
 
     pub(super) fn count_calls(&self) -> usize {
-        MAX_CALL_COUNT - self.call_permits.available_permits()
+        self.call_limit.load(Relaxed).saturating_sub(self.call_permits.available_permits())
+    }
+
+    pub(super) fn is_at_call_limit(&self) -> bool {
+        self.call_permits.available_permits() == 0
+    }
+
+    /// Releases the `permit` of a call that has taken `latency`, and adapts the limit: it falls by one
+    /// for a slow call, and rises by one for a fast call while all permits are in use.
+    fn end_call(&self, permit: OwnedSemaphorePermit, latency: Duration) {
+        let update_limit = |update: &dyn Fn(usize) -> Option<usize>| {
+            self.call_limit.fetch_update(Relaxed, Relaxed, update).is_ok()
+        };
+        if latency > PREFETCH_TIMEOUT / 2 {
+            if update_limit(&|limit| (limit > MIN_CALL_COUNT).then(|| limit - 1)) {
+                permit.forget();
+            }
+        } else if self.is_at_call_limit()
+            && update_limit(&|limit| (limit < MAX_CALL_COUNT).then(|| limit + 1))
+        {
+            self.call_permits.add_permits(1);
+        }
     }
 }
 
@@ -199,7 +226,7 @@ impl Committer {
         mut queued: QueuedRequest,
         delegation: Delegation,
     ) {
-        let permit = self.delegator.call_permits.clone().acquire_owned().await;
+        let Ok(permit) = self.delegator.call_permits.clone().acquire_owned().await else { return };
         let committer = self.clone();
         let call_replica = async move {
             let (context, start) = (&committer.scope.context, Instant::now());
@@ -207,7 +234,8 @@ impl Committer {
             let Delegation { replica, request } = &delegation;
             let response =
                 context.cluster.call::<PrefetchWrite>(&replica.peer, work, request).await;
-            drop((delegation, permit));
+            drop(delegation);
+            committer.delegator.end_call(permit, start.elapsed());
             queued.timer.record_evaluation(start);
             let class = match queued.request.get_cost().class {
                 SizeClass::Small => MemoryClass::SmallWrite,
@@ -232,6 +260,23 @@ impl Committer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn the_limit_on_calls_follows_their_latency() {
+        let delegator = Delegator::new(0);
+        let run_calls = |latency| {
+            let acquire_permit = || delegator.call_permits.clone().try_acquire_owned().ok();
+            let mut permits = Vec::new();
+            for _ in 0..MAX_CALL_COUNT {
+                permits.extend(std::iter::from_fn(acquire_permit));
+                delegator.end_call(permits.pop().unwrap(), latency);
+            }
+            permits.extend(std::iter::from_fn(acquire_permit));
+            (permits.len(), delegator.count_calls())
+        };
+        assert_eq!(run_calls(PREFETCH_TIMEOUT / 10), (MAX_CALL_COUNT, MAX_CALL_COUNT));
+        assert_eq!(run_calls(PREFETCH_TIMEOUT), (MIN_CALL_COUNT, MIN_CALL_COUNT));
+    }
 
     /// Offers `rate` writes a second for 10 s, of which every `cold_period`th is cold. Returns the
     /// number that the committer evaluates without a replica.

@@ -483,9 +483,11 @@ impl Committer {
         }
     }
 
-    /// Whether requests wait because earlier ones have missed the cache.
-    pub(crate) fn has_cold_backlog(&self) -> bool {
+    /// Whether requests wait for the cold reads of earlier ones, or are refused for an overload.
+    pub(crate) fn has_backlog(&self) -> bool {
         self.cold_permits.count_waiting() > 0
+            || self.delegator.is_at_call_limit()
+            || self.attempts.lock().is_overloaded()
     }
 
     /// The number of light evaluations that wait for a replica or for the store.

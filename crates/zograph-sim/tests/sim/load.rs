@@ -156,9 +156,8 @@ fn heavy_reads_are_fast_without_a_failover() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn failover_is_fast_after_the_loss_of_the_three_busiest_servers() {
-    check_known_issue(BusiestServersKill, false, 1, &[COMMIT_LIMITS]);
+    check_eight_seeds(BusiestServersKill);
 }
 
 #[test]
@@ -167,9 +166,8 @@ fn failover_is_fast_on_shared_cores() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn branch_recovers_from_a_failover_under_early_resends() {
-    check_known_issue(RetryStorm, false, 8, &[COMMIT_LIMITS]);
+    check_eight_seeds(RetryStorm);
 }
 
 #[test]

@@ -56,7 +56,7 @@ async fn run_while_small(meter: &Meter, evaluation: impl Future) {
 impl Router {
     pub(crate) fn sample_attempt(&self, committer: &Committer, attempt: &Attempt) {
         // The successors would repeat the gets that a backlog waits for.
-        if committer.has_cold_backlog() {
+        if committer.has_backlog() {
             return;
         }
         let Some(write) = attempt.request.get_write() else { return };

@@ -44,8 +44,6 @@ pub(crate) struct SenderId(pub(crate) u64);
 pub(crate) struct Demand {
     pub(crate) in_flight: usize,
     pub(crate) waiting: usize,
-    /// The sender was refusing writes when the previous committer failed.
-    pub(crate) has_inherited_overload: bool,
 }
 
 /// A sender may send a request while it has fewer than `units` of its class in flight.

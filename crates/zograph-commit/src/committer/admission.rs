@@ -353,7 +353,7 @@ mod tests {
     async fn a_sender_beyond_its_credit_is_queued_apart_and_then_refused() {
         let (runtime, now) = (Runtime::seeded(1), Instant::now());
         let mut table = AttemptTable::new(&MemoryBudget::new(1 << 30), 10, 1, now);
-        let demand = Demand { in_flight: 0, waiting: 100, has_inherited_overload: false };
+        let demand = Demand { in_flight: 0, waiting: 100 };
         table.grant_credit(SenderId(1), SizeClass::Small, demand);
         let mut admit_write = |sender, is_light_client| {
             let attempt = Attempt {

@@ -33,10 +33,14 @@ const SLACK_UNITS: usize = 3;
 /// Further small requests that wait for a reservation count as queued, which bounds their memory.
 const MAX_BLOCKED_UNITS: usize = 1024;
 
+/// A queue is a burst until it has been long at the end of this many consecutive periods. The rate of
+/// a shorter time says nothing about the committer, whose caches may be cold.
+const MAX_BURST_PERIOD_COUNT: usize = 8;
+
 /// The evidence that the queue is too long.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Overload {
-    /// The queue has overflowed, or a request has waited too long in it.
+    /// The queue has outlasted a burst, or a request has waited too long in it.
     Sustained,
     /// Clients send copies of writes that are not yet answered.
     Resent,
@@ -76,6 +80,8 @@ pub(super) struct CreditAllocator {
     /// `overload` ends.
     min_queue_limit: usize,
     overload: Option<Overload>,
+    /// The consecutive periods that have ended with a long queue.
+    long_queue_period_count: usize,
     shares: HashMap<SenderId, Share>,
     /// The sums over `shares`.
     pending: usize,
@@ -121,6 +127,7 @@ impl CreditAllocator {
             copies_in_period: 0,
             is_period_overloaded: false,
             overload: None,
+            long_queue_period_count: 0,
             publisher: PublisherLoad::default(),
         }
     }
@@ -142,6 +149,11 @@ impl CreditAllocator {
         self.overload.is_some()
     }
 
+    /// The pending units that wait for the committer's threads, and not for a read or a put.
+    fn count_queued_units(&self) -> usize {
+        (self.pending - self.publishing).saturating_sub(self.publisher.reading_count)
+    }
+
     pub(super) fn get_pending_units(&self) -> usize {
         self.pending
     }
@@ -154,9 +166,6 @@ impl CreditAllocator {
 
     /// Answers a sender that has requests waiting, and keeps the room for them.
     pub(super) fn grant_credit(&mut self, sender: SenderId, demand: Demand) -> Credit {
-        if demand.has_inherited_overload {
-            self.shorten_queue(Overload::Sustained);
-        }
         let share = self.shares.entry(sender).or_default();
         let blocked = share.blocked;
         let total = demand.in_flight.saturating_sub(blocked).saturating_add(demand.waiting);
@@ -176,9 +185,6 @@ impl CreditAllocator {
 
     /// Counts an admitted request, and returns whether its sender's credit is limited.
     pub(super) fn add_pending(&mut self, sender: SenderId, units: usize) -> bool {
-        if self.pending - self.publishing >= self.queue_limit {
-            self.shorten_queue(Overload::Sustained);
-        }
         let share = self.shares.entry(sender).or_default();
         let arrived = share.promised.min(units);
         share.promised -= arrived;
@@ -264,6 +270,7 @@ impl CreditAllocator {
 
     /// The credit that accompanies a reply to `sender`.
     pub(super) fn compute_credit(&mut self, sender: SenderId) -> Credit {
+        let is_queue_short = self.count_queued_units() < self.queue_limit / 2;
         let (capacity, sender_count) = (self.get_capacity(), self.shares.len().max(1));
         let share = self.shares.entry(sender).or_default();
         let used_by_others = self.pending + self.promised - share.pending - share.promised;
@@ -277,7 +284,7 @@ impl CreditAllocator {
             None => 0,
             // The backlog of a sender that has no part in the overload may exceed a short queue's share.
             Some(_) if !share.is_limited => guaranteed.max(SLACK_UNITS),
-            Some(_) if self.pending - self.publishing < self.queue_limit / 2 => SLACK_UNITS,
+            Some(_) if is_queue_short => SLACK_UNITS,
             Some(_) => 0,
         };
         let available =
@@ -297,11 +304,18 @@ impl CreditAllocator {
         }
         self.drained_units =
             (self.sequenced_in_period as f64 * QUEUE_TIME.div_duration_f64(elapsed)) as usize;
+        let full_units = self.compute_target_units().max(self.min_queue_limit);
+        let is_queue_long = self.count_queued_units() >= full_units * 3 / 4;
+        self.long_queue_period_count =
+            if is_queue_long { self.long_queue_period_count + 1 } else { 0 };
+        if self.long_queue_period_count >= MAX_BURST_PERIOD_COUNT {
+            self.shorten_queue(Overload::Sustained);
+        }
         // The limit falls gradually, so that one slow period refuses nothing.
         let limit = self.compute_target_units().max(self.queue_limit * 3 / 4);
         // Nothing is sequenced while the state loads, and senders then keep their backlog.
-        let has_drained = self.sequenced_in_period > 0
-            && self.pending - self.publishing < self.min_queue_limit / 4;
+        let has_drained =
+            self.sequenced_in_period > 0 && self.count_queued_units() < self.min_queue_limit / 4;
         if !self.is_period_overloaded && (has_drained || self.shares.is_empty()) {
             self.min_queue_limit = (self.min_queue_limit * 2).min(*self.limits.start());
             self.overload.take_if(|_| self.min_queue_limit == *self.limits.start());
@@ -340,10 +354,7 @@ mod tests {
     use super::*;
 
     fn ask(allocator: &mut CreditAllocator, sender: u64, waiting: usize) -> (usize, bool) {
-        let credit = allocator.grant_credit(
-            SenderId(sender),
-            Demand { in_flight: 0, waiting, has_inherited_overload: false },
-        );
+        let credit = allocator.grant_credit(SenderId(sender), Demand { in_flight: 0, waiting });
         (credit.units, credit.is_limited)
     }
 
@@ -393,10 +404,40 @@ mod tests {
         assert!(allocator.add_blocked(sender, 500));
         allocator.shorten_queue(Overload::Resent);
         (1..5).for_each(|it| allocator.update_load(<_>::default(), now + QUEUE_TIME * it));
-        let demand = Demand { in_flight: 500, waiting: 10, has_inherited_overload: false };
+        let demand = Demand { in_flight: 500, waiting: 10 };
         assert!(allocator.grant_credit(sender, demand).units >= 510);
         allocator.remove_blocked(sender, 500);
         assert_eq!(allocator.get_pending_units(), 500);
+    }
+
+    #[test]
+    fn a_burst_on_a_cold_committer_does_not_shrink_the_queue() {
+        let (mut now, sender) = (Instant::now(), SenderId(1));
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 4096..=4096, now);
+        for _ in 0..5 {
+            (0..1200).for_each(|_| _ = allocator.add_pending(sender, 1));
+            allocator.record_sequenced(50);
+            allocator.remove_pending(sender, 50);
+            now += QUEUE_TIME;
+            allocator.update_load(PublisherLoad::default(), now);
+            assert_eq!((allocator.get_capacity(), allocator.is_overloaded()), (4096, false));
+        }
+    }
+
+    #[test]
+    fn writes_that_wait_for_their_reads_do_not_prolong_an_overload() {
+        let (mut now, sender) = (Instant::now(), SenderId(1));
+        let mut allocator = CreditAllocator::new(SizeClass::Small, 4096..=4096, now);
+        allocator.shorten_queue(Overload::Sustained);
+        allocator.add_pending(sender, 100);
+        for _ in 0..10 {
+            allocator.add_pending(sender, 400);
+            allocator.record_sequenced(400);
+            allocator.remove_pending(sender, 400);
+            now += QUEUE_TIME;
+            allocator.update_load(PublisherLoad { reading_count: 100, ..<_>::default() }, now);
+        }
+        assert!(!allocator.is_overloaded());
     }
 
     #[test]
@@ -423,6 +464,7 @@ mod tests {
     fn the_capacity_follows_the_sequenced_rate_and_ignores_records_that_wait_for_the_store() {
         let (mut now, sender) = (Instant::now(), SenderId(1));
         let mut allocator = CreditAllocator::new(SizeClass::Small, 100..=10_000, now);
+        allocator.add_pending(sender, 10_000);
         for (units_per_period, expected_capacity) in [(10, 100), (700, 700), (50_000, 10_000)] {
             for _ in 0..20 {
                 now += QUEUE_TIME;
@@ -433,6 +475,8 @@ mod tests {
             }
             assert_eq!(allocator.get_capacity(), expected_capacity);
         }
+        allocator.record_dequeued(10_000);
+        allocator.remove_pending(sender, 10_000);
         allocator.queue_limit = 100;
         allocator.add_pending(sender, 3000);
         allocator.record_sequenced(3000);

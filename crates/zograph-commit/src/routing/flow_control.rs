@@ -123,7 +123,7 @@ impl FlowControl {
         if state.epoch.sequence < epoch.sequence {
             state.epoch = epoch;
             for class in [SizeClass::Small, SizeClass::Large] {
-                state.windows[class].start_epoch(Instant::now());
+                state.windows[class].reset_credit(Instant::now());
             }
         }
         state

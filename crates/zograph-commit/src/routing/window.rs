@@ -54,8 +54,6 @@ pub(super) struct SendWindow<Waiter> {
     answered_at: Option<Instant>,
     /// When a write was last refused.
     refused_at: Option<Instant>,
-    /// Whether the limit of `credit` is that of an earlier committer, and the present one has yet to learn of it.
-    has_inherited_overload: bool,
     in_flight_units: usize,
     /// The part of them that is from light clients.
     light_units: usize,
@@ -80,7 +78,6 @@ impl<Waiter> SendWindow<Waiter> {
             granted_at: now,
             answered_at: None,
             refused_at: None,
-            has_inherited_overload: false,
             in_flight_units: 0,
             light_units: 0,
             waiting_units: 0,
@@ -89,13 +86,8 @@ impl<Waiter> SendWindow<Waiter> {
         }
     }
 
-    pub(super) fn report_demand(&mut self) -> Demand {
-        let has_inherited_overload = std::mem::take(&mut self.has_inherited_overload);
-        Demand {
-            in_flight: self.in_flight_units,
-            waiting: self.waiting_units,
-            has_inherited_overload,
-        }
+    pub(super) fn report_demand(&self) -> Demand {
+        Demand { in_flight: self.in_flight_units, waiting: self.waiting_units }
     }
 
     /// Whether small writes are being refused. Only a committer's answer ends that, because a
@@ -107,14 +99,9 @@ impl<Waiter> SendWindow<Waiter> {
     }
 
     /// Replaces the credit by the one that needs no grant.
-    fn reset_credit(&mut self, now: Instant) {
+    pub(super) fn reset_credit(&mut self, now: Instant) {
         self.credit =
             Credit { is_limited: self.is_overloaded(now), ..self.class.get_initial_credit() };
-    }
-
-    pub(super) fn start_epoch(&mut self, now: Instant) {
-        self.reset_credit(now);
-        self.has_inherited_overload = self.credit.is_limited;
     }
 
     /// Takes a second copy of an unanswered write. If the committer is silent, it cannot limit the
@@ -337,9 +324,8 @@ mod tests {
         let now = now + MIN_SILENCE;
         window.record_copy(now);
         window.assume_credit(64, false, now);
-        window.start_epoch(now);
+        window.reset_credit(now);
         assert_eq!(fill_window(&mut window, CLAIMANT, now), (0, Verdict::Refuse));
-        assert!(window.report_demand().has_inherited_overload);
         window.set_credit(Credit { units: 12, is_limited: false }, now);
         assert_eq!(fill_window(&mut window, CLAIMANT, now), (2, Verdict::Wait));
     }

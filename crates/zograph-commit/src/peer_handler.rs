@@ -58,6 +58,11 @@ async fn answer_request(
             Box::pin(branch.0.router.wait_for_role_change(epoch)).await;
             describe_role_change(branch, epoch)
         }
+        PeerRequest::Appoint { .. } | PeerRequest::ClaimRole { .. }
+            if branch.0.router.has_recent_store_fault() =>
+        {
+            PeerResponse::Failed
+        }
         PeerRequest::Appoint { bytes, etag } => {
             branch.0.heads.observe_head_object(bytes, etag, 0)?;
             match branch.0.router.accept_appointment(epoch) {

@@ -40,7 +40,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::Instant;
-use zograph_store::{CommitterTimes, Priority, QueueLimits, WorkContext, WorkQueue};
+use zograph_store::{CommitterTimes, Priority, QueueLimits, StoreError, WorkContext, WorkQueue};
 
 pub(crate) use quiet::{Speculation, starts_quiet_epoch};
 pub(crate) use tombstones::{create_tombstone_policy, get_max_version};
@@ -110,8 +110,9 @@ pub(crate) struct Committer {
     has_merge_failed: AtomicBool,
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
-    /// Notified when a checkpoint keeps failing, and writes are refused for that.
-    pub(crate) checkpoint_stalls: Notify,
+    /// Notified when requests are refused because this process cannot load the branch, make the reads of
+    /// an evaluation, or store a checkpoint.
+    pub(crate) store_faults: Notify,
     has_ended: Observable<bool>,
 }
 
@@ -168,7 +169,7 @@ impl Committer {
             has_merge_failed: AtomicBool::new(false),
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
-            checkpoint_stalls: Notify::new(),
+            store_faults: Notify::new(),
             has_ended: Observable::new(false),
             scope: heads.scope.clone(),
             heads,
@@ -392,9 +393,20 @@ impl Committer {
     }
 
     /// Stops accepting requests. The publisher gives up the role after answering the others.
-    fn begin_release(&self) {
+    pub(crate) fn begin_release(&self) {
         self.attempts.lock().close();
         self.publisher_wakeup.notify_one();
+    }
+
+    /// Notifies `store_faults` if a failed request of the store since `start` can explain an error with `code`.
+    fn report_store_fault(&self, code: ErrorCode, start: Instant) {
+        if matches!(code, ErrorCode::Unavailable | ErrorCode::StoreDenied)
+            && self.scope.store().find_error_since(start).is_some_and(|it| {
+                !matches!(it, StoreError::Unavailable { is_out_of_space: true, .. })
+            })
+        {
+            self.store_faults.notify_one();
+        }
     }
 
     fn get_publish_options(&self) -> PublishOptions {
@@ -408,7 +420,7 @@ impl Committer {
         self.is_sparse && self.attempts.lock().has_lone_request()
     }
 
-    fn is_contended(&self) -> bool {
+    pub(crate) fn is_contended(&self) -> bool {
         // The sender of a lone request has asked for this epoch, and no other process waits.
         !self.has_lone_request() && self.routes.lock().is_contended()
     }

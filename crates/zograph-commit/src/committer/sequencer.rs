@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
@@ -32,6 +32,10 @@ const MAX_UNRESERVED_LOSSES: u32 = 3;
 
 /// The writes that were in flight during a takeover have arrived within this time.
 const FIRST_SWAP_LIFETIME: Duration = Duration::from_secs(1);
+
+/// About the time in which one get exhausts its retries.
+const MAX_FAILING_LOAD_DURATION: Duration = Duration::from_secs(7);
+const LOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -124,7 +128,22 @@ pub(super) async fn run_sequencer(
 
 /// Returns `None` if the epoch has ended, or ends because its state cannot be loaded.
 async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Snapshot> {
-    let mut error = match committer.view.take_state(stored).await {
+    let start = Instant::now();
+    // A failing load can wait behind others of this process, each of which exhausts its retries.
+    let report_failing_load = async {
+        sleep(MAX_FAILING_LOAD_DURATION - LOAD_CHECK_INTERVAL).await;
+        loop {
+            sleep(LOAD_CHECK_INTERVAL).await;
+            committer
+                .report_store_fault(ErrorCode::Unavailable, Instant::now() - LOAD_CHECK_INTERVAL);
+        }
+    };
+    let result = tokio::select! {
+        biased;
+        result = committer.view.take_state(stored) => result,
+        result = report_failing_load => result,
+    };
+    let mut error = match result {
         Ok(_) if *committer.has_ended.borrow() => {
             // The epoch ended on another thread before the view was handed over.
             committer.view.end_appends(committer.epoch, true);
@@ -142,6 +161,7 @@ async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Sn
         }
     }
     tracing::warn!(branch = %committer.scope.name(), %error, "cannot load the branch");
+    committer.report_store_fault(error.code, start);
     committer.attempts.lock().decline_all(&error);
     committer.begin_release();
     None
@@ -347,6 +367,8 @@ impl Sequencer {
                     record.commit.is_none() && record.changes.is_empty(),
                     "a refusal has an effect"
                 );
+                self.committer
+                    .report_store_fault(error.code, queued.deadline - super::EVALUATION_TIMEOUT);
                 if matches!(error.code, ErrorCode::Conflict | ErrorCode::ConstraintViolation) {
                     self.committer.scope.increment_counter(Counter::Conflicts);
                 }

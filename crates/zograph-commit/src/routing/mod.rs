@@ -217,12 +217,14 @@ impl Router {
     /// A committer resigns when most senders reach it only through the store, which leaves their
     /// replies in `vacant`. A process that did reach it is on its side of the partition and hears of
     /// the vacancy first, but as its successor would be just as unreachable. One without an address
-    /// that no committer has answered has waited for another of its kind.
+    /// that no committer has answered has waited for another of its kind. One that has had a fault of the
+    /// store as committer would probably have it again.
     fn get_resignation_delay(&self, vacant: &Head) -> Duration {
         let has_address = self.scope.context.options.address.is_some();
         let link = self.peers.get_link(vacant.epoch);
         let may_share_side = !link.is_silent(Instant::now()) && (has_address || link.has_responded);
-        RESIGNATION_PERIOD * u32::from(vacant.has_replies() && may_share_side)
+        RESIGNATION_PERIOD
+            * u32::from(vacant.has_replies() && may_share_side || self.has_recent_store_fault())
     }
 
     /// Waits until the head has advanced beyond the vacancy at `sequence`.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use zograph::maintenance::CompactRequest;
 use zograph::{ErrorCode, MAIN_BRANCH};
@@ -62,20 +63,39 @@ fn full_log_refuses_writes_through_the_store_without_a_takeover() {
     });
 }
 
-#[test]
-fn a_committer_that_alone_cannot_store_files_passes_its_role_on() {
-    run_scenario(1, create_options(3), |session| async move {
+fn check_committer_without_file_puts(store_only_count: usize) {
+    let options = ClusterOptions { store_only_count, ..create_options(3) };
+    run_scenario(1, options, |session| async move {
         let (cluster, servers) = (&session.cluster, [0, 1, 2]);
+        // The head names no committer that lacks an address.
+        let find_committer = async || {
+            let has_role = |database: zograph::Database| async move {
+                !database.node().get_statistics().committer_branches.is_empty()
+            };
+            let roles =
+                join_all(servers.map(|index| cluster.get_server(index).call(has_role))).await;
+            roles.into_iter().position(Result::unwrap).unwrap()
+        };
         offer_load(&session, &servers, Duration::from_millis(25), 20).await;
-        let committer = cluster.find_committer(MAIN_BRANCH).unwrap();
+        let committer = find_committer().await;
         let process = cluster.get_server(committer).process;
         cluster.store.set_interceptor(move |request| {
             (request.process == process && is_file_write(request)).then_some(StoreFault::Fail)
         });
         offer_load(&session, &servers, Duration::from_millis(25), 2400).await;
         get_max_latency(&offer_load(&session, &servers, Duration::from_millis(25), 40).await);
-        assert_ne!(cluster.find_committer(MAIN_BRANCH), Some(committer));
+        assert_ne!(find_committer().await, committer);
     });
+}
+
+#[test]
+fn a_committer_that_alone_cannot_store_files_passes_its_role_on() {
+    check_committer_without_file_puts(0);
+}
+
+#[test]
+fn a_committer_without_peers_that_alone_cannot_store_files_releases_its_role() {
+    check_committer_without_file_puts(3);
 }
 
 #[test]

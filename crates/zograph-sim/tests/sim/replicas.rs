@@ -8,7 +8,9 @@ use serde_json::{Value as Json, json};
 use tokio::time::{Instant, sleep};
 use zograph::RowCounts;
 use zograph_commit::Counter;
-use zograph_sim::environment::{Cluster, simulate};
+use zograph_sim::environment::{
+    Cluster, ClusterOptions, Hardware, Server, StoreFault, StoreOperation, simulate,
+};
 
 use crate::scenario::*;
 
@@ -99,12 +101,19 @@ fn run_on_cold_graph<F: Future<Output = ()> + Send>(
     scenario: impl FnOnce(Arc<Cluster>) -> F + Send + 'static,
 ) {
     let mut options = create_options(5);
-    options.node.max_logged_commit_bytes = 64 << 20;
-    options.table.block_rows = 8;
-    options.table.whole_read_bytes = 0;
     if let Some(rate) = cold_write_rate {
         options.node.cold_writes_per_thread_second = rate;
     }
+    run_on_cold_cluster(options, scenario);
+}
+
+fn run_on_cold_cluster<F: Future<Output = ()> + Send>(
+    mut options: ClusterOptions,
+    scenario: impl FnOnce(Arc<Cluster>) -> F + Send + 'static,
+) {
+    options.node.max_logged_commit_bytes = 64 << 20;
+    options.table.block_rows = 8;
+    options.table.whole_read_bytes = 0;
     let report = simulate(1, |simulator| async move {
         let cluster = Cluster::start(simulator, options);
         populate_graph(&cluster).await;
@@ -160,4 +169,55 @@ fn a_paused_or_crashed_replica_delays_few_writes() {
         (1..3).for_each(|it| cluster.simulator.set_paused(get_server(&cluster, it).process, true));
         index_files(&cluster, 16, 200).await;
     });
+}
+
+/// Makes the first replica's gets of everything but heads fail, and requires that the writes of another
+/// server commit from 10 s later on. With `is_loaded`, that replica has loaded the branch before.
+fn check_committer_without_gets(fault: StoreFault, is_loaded: bool) {
+    // In one zone, the shared cache would hide the fault from most reads.
+    let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
+    run_on_cold_cluster(options, move |cluster| async move {
+        let (cluster, branch) = (&*cluster, zograph::MAIN_BRANCH);
+        let update_file = async |server: &Server, index: u32| {
+            let mutation =
+                json!({"op": "upsert", "table": "File", "row": create_file_row(index, 1)});
+            let request = serde_json::from_value(json!({"mutations": [mutation]})).unwrap();
+            let call = server.call(|database| async move { database.commit(request).await });
+            call.await.unwrap().err().map(|error| error.code)
+        };
+        assert_eq!(update_file(&cluster.get_server(0), 1).await, None);
+        let (index, sender) = (cluster.find_committer(branch).unwrap(), get_server(cluster, 1));
+        if !is_loaded {
+            sleep(Duration::from_secs(10)).await;
+            cluster.restart_server(index);
+            sleep(Duration::from_secs(15)).await;
+        }
+        let process = cluster.get_server(index).process;
+        cluster.store.set_interceptor(move |request| {
+            let is_get =
+                request.operation == StoreOperation::Get && !request.key.contains("heads/");
+            (request.process == process && is_get).then_some(fault)
+        });
+        let send_write = async |write_index: u32| {
+            sleep(Duration::from_millis(200) * write_index).await;
+            update_file(&sender, write_index * 79).await
+        };
+        let error_codes = join_all((0..100).map(send_write)).await;
+        assert_eq!(error_codes[50..], [None; 50], "{fault:?}: {error_codes:?}");
+        assert_ne!(cluster.find_committer(branch), Some(index), "{fault:?}");
+    });
+}
+
+#[test]
+fn a_committer_that_alone_cannot_read_files_passes_its_role_on() {
+    for fault in [StoreFault::Deny, StoreFault::Fail] {
+        check_committer_without_gets(fault, true);
+    }
+}
+
+#[test]
+fn a_first_replica_that_cannot_load_the_branch_leaves_the_role_to_another() {
+    for fault in [StoreFault::Deny, StoreFault::Fail] {
+        check_committer_without_gets(fault, false);
+    }
 }

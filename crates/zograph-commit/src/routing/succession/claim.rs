@@ -8,14 +8,13 @@ use zograph_store::boxed_future;
 
 use super::Router;
 use super::rule::STALL_TIMEOUT;
-use crate::committer::Committer;
 use crate::context::Health;
 use crate::format::{Head, Role, StoredHead};
 use crate::peer::{BASE_TIMEOUT, HEARTBEAT_INTERVAL, PeerRequest, PeerResponse};
 use crate::{Lane, Result};
 
 /// Members that have exited refuse at once, so many of them cost little.
-const MAX_CANDIDATE_COUNT: usize = 8;
+pub(super) const MAX_CANDIDATE_COUNT: usize = 8;
 
 impl Router {
     /// Waits until the role that is vacant in `vacant` has a holder, or the better ranks have had
@@ -103,28 +102,6 @@ impl Router {
         health == Health::Healthy
     }
 
-    /// Asks another replica to take over whenever `committer` cannot store its checkpoint, since the
-    /// fault may be this process's own. Never returns.
-    pub(super) async fn transfer_stalled_role(&self, committer: &Committer) {
-        loop {
-            committer.checkpoint_stalls.notified().await;
-            let mut replicas = self.scope.list_responsive_replicas(MAX_CANDIDATE_COUNT);
-            replicas.retain(|replica| !replica.is_local());
-            // A fixed choice could pass the role between two faulty processes for ever.
-            let index = self.scope.runtime().generate_u64() as usize % replicas.len().max(1);
-            let stored =
-                self.heads.get_latest().filter(|it| it.head.is_held_by(committer.get_epoch()));
-            if let Some((replica, stored)) = replicas.get(index).zip(stored) {
-                let (bytes, etag) = (stored.bytes.clone(), stored.etag.clone());
-                let request = PeerRequest::ClaimRole { bytes, etag };
-                let address = &replica.member().address;
-                // The new committer announces its head.
-                let claim = self.peers.call_peer(address, Lane::Commits, &stored.head, request);
-                let _ = timeout(STALL_TIMEOUT, Box::pin(claim)).await;
-            }
-        }
-    }
-
     pub(super) fn probe_replicas(&self) {
         for replica in self.scope.list_responsive_replicas(MAX_CANDIDATE_COUNT * 2) {
             self.scope.context.cluster.start_probe(&replica);
@@ -146,8 +123,9 @@ impl Router {
         let predecessors = self.list_predecessors(head.epoch);
         let replicas = self.scope.list_responsive_replicas(MAX_CANDIDATE_COUNT);
         let is_committer = |address: &String| matches!(&head.role, Role::Held { address: Some(it), .. } if it == address);
-        let replicas = (replicas.iter().take_while(|replica| !replica.is_local()))
-            .filter(|replica| self.check_store_access(replica))
+        let has_store_fault = self.has_recent_store_fault();
+        let replicas = (replicas.iter().take_while(|it| has_store_fault || !it.is_local()))
+            .filter(|replica| !replica.is_local() && self.check_store_access(replica))
             .map(|replica| &replica.member().address)
             .filter(|address| {
                 !is_committer(address) && predecessors.iter().all(|it| it.0 != **address)

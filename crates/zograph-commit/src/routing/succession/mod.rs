@@ -16,6 +16,7 @@ mod rule;
 mod samples;
 mod subscription;
 mod successor;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -47,6 +48,8 @@ pub(super) struct Succession {
     appointed_at: Mutex<Option<Instant>>,
     /// The sequence of the last head whose role this process has offered to other replicas.
     offered_sequence: tokio::sync::Mutex<u64>,
+    /// When a committer of this process last refused requests for a fault of the store.
+    store_fault_time: Mutex<Option<Instant>>,
     /// The epoch that this process observes as a successor.
     observed_epoch: Observable<Option<Epoch>>,
 }

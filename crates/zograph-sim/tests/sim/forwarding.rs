@@ -207,6 +207,31 @@ fn any_waiter_takes_over_if_both_standbys_fail_too() {
 }
 
 #[test]
+fn the_late_swap_of_a_killed_committer_does_not_delay_the_takeover() {
+    run_scenario(3, create_options(SERVER_COUNT), move |session| async move {
+        let (cluster, roles) = (&session.cluster, start_followers(&session).await);
+        let healthy = Vec::from_iter((0..SERVER_COUNT).filter(|it| !roles.contains(it)));
+        let process = cluster.get_server(roles[0]).process;
+        let faults = async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.store.set_interceptor(move |request| {
+                let is_swap = request.operation == StoreOperation::Swap;
+                (request.process == process && is_swap).then_some(StoreFault::Hold)
+            });
+            sleep(Duration::from_millis(100)).await;
+            join_all(roles.map(|index| inject_fault(&session, index, Fault::Kill))).await;
+            sleep(Duration::from_millis(200)).await;
+            cluster.store.release_requests();
+        };
+        let load = offer_load(&session, &healthy, WRITE_INTERVAL, 300);
+        let latency = get_max_latency(&futures::join!(load, faults).0);
+        println!("Kill of all three with a late swap: {latency:?}");
+        assert!(latency < Duration::from_millis(1500), "{latency:?}");
+        heal_servers(&session, &roles, Fault::Kill);
+    });
+}
+
+#[test]
 fn the_second_standby_takes_over_if_the_first_fails_too() {
     for (fault, limit_ms) in [(Fault::Exit, 750), (Fault::Kill, 750), (Fault::Pause, 1250)] {
         run_scenario(3, create_options(SERVER_COUNT), move |session| async move {

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,9 +17,10 @@ use zograph_store::{StoreError, Task, encode_tagged};
 
 use super::sequencer::Group;
 use super::{Committer, Speculation};
+use crate::flow::SizeClass;
 use crate::format::BLOCKING_BATCH_BYTES;
 use crate::format::{AttemptId, Reply};
-use crate::format::{Batch, EncodedBatch, Epoch, Head, Intent, IntentRef};
+use crate::format::{Batch, EncodedBatch, Epoch, Head, Intent, IntentRef, Record};
 use crate::state::Meter;
 use crate::{Counter, Error, Snapshot};
 
@@ -77,6 +79,8 @@ pub(super) struct UnconfirmedBatch {
     repeat_at: Instant,
     /// Empty once the batch is published.
     replies: Vec<(AttemptId, Reply)>,
+    /// The position of the record of each reply.
+    reply_positions: Vec<u64>,
     /// They hold the memory of the records.
     _meters: Vec<Arc<Meter>>,
     snapshot: Snapshot,
@@ -124,6 +128,12 @@ pub(super) struct IntentPipeline {
 impl SharedBatch {
     fn get_encoded(&self) -> EncodedBatch {
         self.encoded.get_or_init(|| self.batch.encode()).clone()
+    }
+}
+
+impl UnconfirmedBatch {
+    fn estimate_max_record_bytes(&self) -> usize {
+        self.shared.batch.records.iter().map(Record::estimate_bytes).max().unwrap_or(0)
     }
 }
 
@@ -328,13 +338,34 @@ impl IntentPipeline {
         (self.batches[index].space_errors.len() >= MAX_SPACE_ERROR_COUNT).then_some(index)
     }
 
-    /// Refuses the requests of the unstorable batch, which the next epoch would otherwise get again.
-    /// The epoch must have ended with a vacancy, which no later intent follows.
+    /// Whether a large record explains why the store has no space for the batch at `index`.
+    pub(super) fn has_large_record(&self, index: usize) -> bool {
+        SizeClass::from_payload_bytes(self.batches[index].estimate_max_record_bytes())
+            == SizeClass::Large
+    }
+
+    /// Refuses the largest requests of the unstorable batch, which the next epoch would otherwise get
+    /// again. Small ones are first left to another process, since the fault may be this one's. The
+    /// epoch must have ended with a vacancy, which no later intent follows.
     pub(super) fn decline_unstorable_batch(&mut self) {
         let Some(index) = self.find_unstorable_batch() else { return };
-        let batch = &mut self.batches[index];
-        let reply = Reply::Declined(Error::from(batch.space_errors[0].clone()));
-        let replies = batch.replies.drain(..).map(|(id, _)| (id, reply.clone()));
+        if !self.has_large_record(index) && !self.committer.follows_store_fault.load(Relaxed) {
+            return;
+        }
+        let batch = &self.batches[index];
+        let Batch { previous_position, records } = &batch.shared.batch;
+        let min_bytes = batch.estimate_max_record_bytes() / 2;
+        let error = Error::from(batch.space_errors[0].clone());
+        let replies =
+            batch.replies.iter().zip(&batch.reply_positions).filter_map(|((id, _), position)| {
+                let record = &records[(position - previous_position - 1) as usize];
+                // The evaluation of a commit has found no earlier one with its write ID.
+                let reply = match record.commit {
+                    Some(_) => Reply::Decided(Err(error.clone())),
+                    None => Reply::Declined(error.clone()),
+                };
+                (record.estimate_bytes() >= min_bytes).then_some((*id, reply))
+            });
         send_replies(&self.committer, replies.collect());
     }
 
@@ -399,8 +430,10 @@ impl IntentPipeline {
     fn close_batch(&mut self, now: Instant) {
         let Some(group) = self.open_group.take() else { return };
         let Group { records, replies, byte_count, snapshot } = group;
-        let (replies, meters) =
-            replies.into_iter().map(|(id, it, meter)| ((id, it), meter)).unzip();
+        let (replies, reply_positions, meters) = replies
+            .into_iter()
+            .map(|(id, it, position, meter)| ((id, it), position, meter))
+            .collect();
         let batch =
             Batch { previous_position: snapshot.position() - records.len() as u64, records };
         self.batches.push_back(UnconfirmedBatch {
@@ -413,6 +446,7 @@ impl IntentPipeline {
             put_count: 0,
             repeat_at: now,
             replies,
+            reply_positions,
             _meters: meters,
             snapshot,
         });

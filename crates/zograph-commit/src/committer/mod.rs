@@ -80,6 +80,8 @@ pub(crate) struct Committer {
     is_sparse: bool,
     /// Whether the previous committer had requests through the store.
     had_store_senders: bool,
+    /// Whether this process has the role although its last committer had a fault of the store.
+    pub(crate) follows_store_fault: AtomicBool,
     quiet: QuietState,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
@@ -111,7 +113,7 @@ pub(crate) struct Committer {
     publisher_wakeup: Notify,
     maintenance_wakeup: Notify,
     /// Notified when requests are refused because this process cannot load the branch, make the reads of
-    /// an evaluation, or store a checkpoint.
+    /// an evaluation, or store a checkpoint or a small intent.
     pub(crate) store_faults: Notify,
     has_ended: Observable<bool>,
 }
@@ -140,6 +142,7 @@ impl Committer {
             epoch: stored.head.epoch,
             is_sparse,
             had_store_senders: stored.head.has_replies(),
+            follows_store_fault: AtomicBool::new(false),
             quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(
                 context.tables.memory(),

@@ -53,8 +53,8 @@ pub(super) struct Inputs {
 /// Consecutive records, the replies that wait for them, and the state after them.
 pub(super) struct Group {
     pub(super) records: Vec<Record>,
-    /// Each with the meter that holds the memory of its record.
-    pub(super) replies: Vec<(AttemptId, Reply, Arc<Meter>)>,
+    /// Each with the position of its record, and the meter that holds the memory of that.
+    pub(super) replies: Vec<(AttemptId, Reply, u64, Arc<Meter>)>,
     pub(super) byte_count: usize,
     pub(super) snapshot: Snapshot,
 }
@@ -400,7 +400,7 @@ impl Sequencer {
             true => self.drop_elsewhere((queued.request, reads)),
             false => self.finished.push((queued.request, reads)),
         }
-        self.group.replies.push((queued.id, reply, meter));
+        self.group.replies.push((queued.id, reply, self.group.snapshot.position() + 1, meter));
         self.append_record(record, rows);
     }
 

@@ -42,6 +42,8 @@ struct Shared {
     head_get_count: Mutex<u64>,
     /// The prefix of the keys whose gets fail, and their error, by node.
     get_errors: Mutex<BTreeMap<usize, (&'static str, StoreError)>>,
+    /// The size above which the puts of intents find no space, by node.
+    max_intent_bytes: Mutex<BTreeMap<usize, usize>>,
     /// The delay of each call, by its target.
     call_delays: Mutex<BTreeMap<usize, Duration>>,
     /// The nodes of one side reach each other and no other node.
@@ -240,6 +242,7 @@ impl Cluster {
             head_get_delays: Mutex::default(),
             head_get_count: Mutex::default(),
             get_errors: Mutex::default(),
+            max_intent_bytes: Mutex::default(),
             call_delays: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
@@ -306,6 +309,10 @@ impl Cluster {
 
     pub(crate) fn fail_gets(&self, index: usize, key_prefix: &'static str, error: StoreError) {
         self.0.get_errors.lock().insert(index, (key_prefix, error));
+    }
+
+    pub(crate) fn limit_intent_bytes(&self, index: usize, max_bytes: usize) {
+        self.0.max_intent_bytes.lock().insert(index, max_bytes);
     }
 
     pub(crate) fn delay_calls(&self, target: usize, delay: Duration) {
@@ -450,6 +457,10 @@ impl Backend for Connection {
     }
 
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let max_bytes = self.shared.max_intent_bytes.lock().get(&self.index).copied();
+        if key.starts_with("intents/") && max_bytes.is_some_and(|it| bytes.len() > it) {
+            return self.delay(PUT, async |_| Err(StoreError::out_of_space("injected 507"))).await;
+        }
         let key = key.to_owned();
         self.delay(PUT, async move |shared| shared.objects.put(&key, bytes).await).await
     }

@@ -5,6 +5,7 @@ mod cold_cache;
 mod cold_replica;
 mod fork_points;
 mod forwarding;
+mod full_store;
 mod heavy_writes;
 mod isolation;
 mod jobs;

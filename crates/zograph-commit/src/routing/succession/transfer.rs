@@ -3,6 +3,7 @@
 //! Its head advances, so no other process sees a failure. The fault may be its own, so it passes the
 //! role on, and for some time takes it only if no other process does.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -31,6 +32,7 @@ impl Router {
 
     /// Tries to pass the role on after each fault of the store that `committer` reports. Never returns.
     pub(super) async fn transfer_stalled_role(&self, committer: &Committer) {
+        committer.follows_store_fault.store(self.has_recent_store_fault(), Relaxed);
         loop {
             committer.store_faults.notified().await;
             *self.succession.store_fault_time.lock() = Some(Instant::now());

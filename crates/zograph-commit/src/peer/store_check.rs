@@ -44,7 +44,7 @@ pub(super) struct StoreCheck {
     next_own_read_at: Mutex<Option<Instant>>,
     witness_failed_at: Mutex<Option<Instant>>,
     confirmations: Mutex<Confirmations>,
-    /// The last error of `wait_for_second_store`. Its lock lets concurrent writes share one check.
+    /// The last error of `wait_for_second_store`, which the writes that were then waiting share.
     last_denial: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
 
@@ -137,19 +137,21 @@ impl PeerClient {
     /// Fails if the store denies this process and no witness answers.
     pub(crate) async fn wait_for_second_store(&self, head: &Head) -> Result<()> {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
+        let start = Instant::now();
         let mut last_denial = self.store_check.last_denial.lock().await;
         if !self.is_second_store_failing() {
             return Ok(());
         }
-        if let Some((_, error)) = last_denial.as_ref().filter(|it| it.0.elapsed() < POLL_INTERVAL) {
+        if let Some((_, error)) = last_denial.as_ref().filter(|(time, _)| *time >= start) {
             return Err(error.clone());
         }
         if !self.heads.is_denied() {
             self.check_second_store(Some(head), 0, || self.list_witnesses(address)).await?;
         } else if let Err(error) = self.read_own_head().await {
+            let denial_time = Instant::now();
             let calls = self.ask_witnesses(self.list_witnesses(address), head, 0);
             if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
-                *last_denial = Some((Instant::now(), error.clone()));
+                *last_denial = Some((denial_time, error.clone()));
                 return Err(error);
             }
         }

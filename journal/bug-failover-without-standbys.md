@@ -1,6 +1,6 @@
 # A failover without standbys takes more than 3 s
 
-- **Status:** Open.
+- **Status:** [Fixed in the simulator](bug-cold-committer-multiplies-its-work.md), where the cause below proved to be only a part.
 - **Found by:** A model tester of progress.
 - **How it shows:** With 12 servers on two cores at 800 commits/s, the slowest write after the loss of the committer and both standbys
   took 3.2 and 3.5 s. On a busy machine it took 7.3 s, and writes were `throttled`.

@@ -1,6 +1,6 @@
 # Resends keep a branch collapsed after a failover
 
-- **Status:** Mostly fixed by [a shorter queue](work-queues.md). The change below is not in the code. It bounded the copies, but servers with little spare processor time still collapsed.
+- **Status:** Fixed by [a shorter queue](work-queues.md) and [a cheaper cold start](bug-cold-committer-multiplies-its-work.md). The change below is not in the code. It bounded the copies, but servers with little spare processor time still collapsed.
 - **Found by:** A model tester of progress.
 - **How it shows:** 48 servers on two cores carry 700 commits/s from clients that resend every 0.3 s. After the loss of the committer
   and both standbys, nearly all writes are refused for as long as the load lasts.

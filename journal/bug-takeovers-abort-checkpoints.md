@@ -7,5 +7,5 @@
 - **Fix:** A settled reply that fits the head goes there without a record, so the refusal arrives and the head advances. A
   committer judges its backlog from its first head.
 - **Rejected:** Heartbeat swaps during the checkpoint. The submitters would wait for their timeout instead of getting `throttled`.
-- **Cost:** As with peer connections, a committer that alone cannot store files keeps the role.
+- **Cost:** A committer that alone could not store files kept the role, until a [later fix](bug-committer-without-files-keeps-role.md).
 - **Test:** `full_log_refuses_writes_through_the_store_without_a_takeover`, `successor_does_not_extend_a_full_log`.

@@ -9,7 +9,7 @@ Its journal, changelog and known issues name these faults that `d45d1a47` has to
 |---|---|
 | [Hedged gets close connections](bug-hedges-close-connections.md) | Ported |
 | `check-store` takes minutes on SeaweedFS | Ported |
-| One overflow shrinks the commit queue (`committer/credits.rs`) | Not ported. That build failed three load scenarios, so the change needs its own measurement |
+| One overflow shrinks the commit queue (`committer/credits.rs`) | [Ported](bug-cold-committer-multiplies-its-work.md), with the limit on delegated writes |
 | Replicas multiply during a cold start (`read_routing/demand.rs`) | Not ported, for the same reason |
 | After a store outage, a pending get waits for its next hedge (`request.rs`) | Not ported; it only shortens a wait |
 | Five kinds of rare failure in 78,000 simulator seeds | It has no fixes for them |

@@ -10,8 +10,8 @@ A comparison of a string column with a date column failed in single rows and suc
 **Fix.** The errors of a condition are deferred whenever it runs before one that is written earlier, or before a scan. A fallible condition with a subquery or `rand()` cannot be evaluated twice, so it waits for the earlier ones.
 A comparison is fallible if it parses the strings of a varying operand, which also keeps batches from reordering its joins.
 
-**What remains.** Fallibility follows from static types. It is not seen if the date comes from a parameter, a list or a map, and the string from an expression other than a column.
+The first fix saw a date only in a column or a direct call, and missed one from a parameter, a list or a map. Now an operand of unknown static type may hold either a string or a date.
 
-**Cost.** A deferred condition is evaluated again for each match. A fallible subquery that is written after a condition on a later node runs for each match of that node.
+**Cost.** A deferred condition is evaluated again for each match, also a comparison of a computed string with a parameter. A fallible subquery that is written after a condition on a later node runs for each match of that node.
 
 **Tests.** `tests/known_issues/test_query_errors.py`.

@@ -53,6 +53,30 @@ async def test_condition_is_not_evaluated_after_false_one(cluster, query):
     assert result["rows"] == [[1]]
 
 
+@pytest.mark.parametrize(
+    "comparison",
+    [
+        "trim(d.text) > $day",
+        "trim(d.text) IN [$day]",
+        "trim(d.text) IN [date('2025-01-01')] + [null]",
+        "trim(d.text) > {day: d.created}.day",
+        "trim(d.text) > head([$day])",
+        "{text: d.text}.text > $day",
+        "[d.text, 1] > [$day, 1]",
+        "coalesce(d.text, 1) > date('2024-01-01')",
+    ],
+)
+async def test_comparison_with_date_of_unknown_static_type_is_guarded(cluster, comparison):
+    server = await create_directories(cluster)
+    fields = {"parameters": {"day": "2024-01-01"}, "parameter_types": {"day": "date"}}
+    query = f"{PAIR} {comparison} {COUNT}"
+    result = await server.require_success("POST", "/v1/query", query=query, **fields)
+    assert result["rows"] == [[1]]
+    unguarded = query.replace("f.is_dated", "NOT f.is_dated")
+    response = await server.send_request("POST", "/v1/query", query=unguarded, **fields)
+    assert response.outcome == "invalid_request"
+
+
 async def test_condition_fails_for_match_that_meets_its_guard(cluster):
     server = await create_directories(cluster)
     for condition in ("d.size / d.file_count > 1", "d.text > d.created", "d.size / $zero > 1"):

@@ -148,10 +148,8 @@ async def start_capped_server(cluster, memory_mib):
     return server
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
 @pytest.mark.parametrize("memory_mib", [512, 2048])
 async def test_largest_requests_stay_within_limit(cluster, memory_mib):
-    """A burst of all requests together can take a server slightly above `--memory-mib 512`."""
     await cluster.start_emulator()
     requests = list_requests(*await create_database(cluster))
     server = await start_capped_server(cluster, memory_mib)

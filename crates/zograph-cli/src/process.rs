@@ -63,15 +63,12 @@ pub(crate) fn run_until_complete(
         None if invocation.is_remote_client() => REMOTE_CLIENT_THREAD_COUNT,
         None => std::thread::available_parallelism()?.get(),
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .enable_all()
-        .build()?;
+    let runtime = zograph_server::create_runtime_builder(thread_count).build()?;
     let result = runtime.block_on(invocation.run_command());
-    // The shutdown of the runtime fails the store requests of background tasks, which would log that.
     close_log();
     // Nothing durable depends on background work, and a blocked read of stdin must not delay exit.
-    runtime.shutdown_background();
+    // `shutdown_background` would detach threads while they end, which can crash in glibc.
+    std::mem::forget(runtime);
     result
 }
 

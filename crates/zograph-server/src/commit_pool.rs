@@ -6,9 +6,21 @@
 //! heartbeats, because a committer whose backlog delays them is replaced by a colder one.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use zograph_commit::ThreadPools;
+
+/// A thread keeps its stack and its partly used pages of the allocator, about 2 MiB that nothing
+/// reserves. So the blocking threads of a burst must end with it.
+const IDLE_THREAD_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// Returns the builder of a tokio runtime with `thread_count` workers that suits a server.
+pub fn create_runtime_builder(thread_count: usize) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(thread_count).thread_keep_alive(IDLE_THREAD_TIMEOUT).enable_all();
+    builder
+}
 
 /// A tokio runtime that may be dropped inside another.
 struct Pool {
@@ -24,11 +36,7 @@ pub(crate) struct CommitPool {
 
 impl Pool {
     fn start(thread_name: &str, thread_count: usize) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(thread_count)
-            .thread_name(thread_name)
-            .enable_all()
-            .build()?;
+        let runtime = create_runtime_builder(thread_count).thread_name(thread_name).build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
 }
@@ -36,7 +44,8 @@ impl Pool {
 impl Drop for Pool {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+            // `shutdown_background` would detach threads while they end, which can crash in glibc.
+            std::thread::spawn(move || drop(runtime));
         }
     }
 }
@@ -68,6 +77,32 @@ impl CommitPool {
             reads: zograph_store::Runtime::from_handle(Handle::current()),
             evaluations: zograph_store::Runtime::from_handle(self.evaluations.handle.clone()),
             thread_count: self.evaluations.handle.metrics().num_workers(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Arc, Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn blocking_threads_end_with_their_burst() {
+        const THREAD_COUNT: usize = 8;
+        let (sender, receiver) = mpsc::channel();
+        let mut builder = create_runtime_builder(1);
+        let runtime =
+            builder.on_thread_stop(move || sender.send(()).unwrap_or(())).build().unwrap();
+        let barrier = Arc::new(Barrier::new(THREAD_COUNT + 1));
+        for _ in 0..THREAD_COUNT {
+            let barrier = barrier.clone();
+            runtime.spawn_blocking(move || barrier.wait());
+        }
+        barrier.wait();
+        for _ in 0..THREAD_COUNT {
+            // The default of tokio is 10 s.
+            receiver.recv_timeout(Duration::from_secs(9)).expect("an idle thread is still running");
         }
     }
 }

@@ -21,6 +21,7 @@ pub use access::{
     CreateTokenRequest, CreatedToken, Grants, RevokeTokenRequest, Token, TokenAction,
     TokenAuditEntry, TokenAuditPage, TokenAuditRequest, TokenList,
 };
+pub use commit_pool::create_runtime_builder;
 pub use http::error::{ErrorBody, ErrorResponse, get_status_code};
 pub use http::openapi::get_openapi_document;
 pub use http::timeout::{TIMEOUT_HEADER, is_timeout_error};

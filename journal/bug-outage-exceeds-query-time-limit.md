@@ -8,6 +8,7 @@
 
 **Fix.** The answer is `unavailable` if the query did no work for a quarter of its limit at a stretch, and the store has returned an error meanwhile.
 Either alone would not do: a large update must still become a job on a store that fails a few requests, or that is slow.
+That missed a store that does not answer at all, whose first error comes after 10 s. So a stall of half the limit counts without an error.
 
 **Cost.** A write query reads the clock at each poll.
 

@@ -80,9 +80,14 @@ impl Scheduler {
             poll.map(Ok)
         });
         self.run_query(limits, observed).await.unwrap_or_else(|timeout_error| {
-            let has_stalled = stall_duration.max(progress_time.elapsed()) > limits.timeout / 4;
-            let Some(cause) = tables.store().find_error_since(start).filter(|_| has_stalled) else {
-                return Err(timeout_error);
+            let stall_duration = stall_duration.max(progress_time.elapsed());
+            // An unanswered request becomes an error only after the limit of the query.
+            let cause = match tables.store().find_error_since(start) {
+                Some(error) if stall_duration > limits.timeout / 4 => error.to_string(),
+                _ if stall_duration > limits.timeout / 2 => {
+                    format!("the query waited for {} ms", stall_duration.as_millis())
+                }
+                _ => return Err(timeout_error),
             };
             let message = format!("the store left the query too little of its time limit: {cause}");
             Err(Error::new(ErrorCode::Unavailable, message).into())

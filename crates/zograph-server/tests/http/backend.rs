@@ -18,6 +18,8 @@ pub(crate) const PUT_LATENCY: Duration = Duration::from_millis(8);
 pub(crate) struct DelayedBackend {
     pub(crate) objects: MemoryBackend,
     ignores_conditions: bool,
+    /// Gets of ranges wait while this is locked for writing.
+    pub(crate) range_lock: tokio::sync::RwLock<()>,
     failing_prefix: Mutex<Option<&'static str>>,
     false_swap_reply: Mutex<Option<(&'static str, Duration, SwapOutcome)>>,
     swap_delay: Mutex<Option<(&'static str, Duration)>>,
@@ -27,8 +29,15 @@ impl DelayedBackend {
     pub(crate) fn create(ignores_conditions: bool) -> Arc<Self> {
         let clock = Runtime::seeded(0);
         let objects = MemoryBackend::new(move || clock.read_wall_clock_ms());
-        let (failing_prefix, false_swap_reply, swap_delay) = Default::default();
-        Arc::new(Self { objects, ignores_conditions, failing_prefix, false_swap_reply, swap_delay })
+        let (range_lock, failing_prefix, false_swap_reply, swap_delay) = Default::default();
+        Arc::new(Self {
+            objects,
+            ignores_conditions,
+            range_lock,
+            failing_prefix,
+            false_swap_reply,
+            swap_delay,
+        })
     }
 
     /// Applies the next swap of `key`, and answers it with `outcome` after `delay`.
@@ -69,6 +78,7 @@ impl Backend for DelayedBackend {
 
     async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
         sleep(GET_LATENCY).await;
+        drop(self.range_lock.read().await);
         self.check_key(key)?;
         self.objects.get_range(key, range).await
     }

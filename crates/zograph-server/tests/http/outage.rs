@@ -122,8 +122,9 @@ async fn waiting_server_answers_503_and_a_denied_one_fails() {
 #[tokio::test(start_paused = true)]
 async fn write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
     let query = json!({"query": "MERGE (f:File {path: '1'}) SET f.size = 1"});
-    for (path, request) in
-        [("/v1/transaction", json!({"statements": [query]})), ("/v1/query", query)]
+    let requests = [("/v1/transaction", json!({"statements": [query]})), ("/v1/query", query)];
+    for ((path, request), is_silent) in
+        requests.into_iter().flat_map(|request| [(request.clone(), false), (request, true)])
     {
         let (writer, backend) = open_service().await;
         for query in [
@@ -139,9 +140,11 @@ async fn write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() 
         let store = Store::new(backend.clone(), Runtime::seeded(2));
         let service = Service::open(store, ServiceOptions::default()).await.unwrap();
         call_service(&service, "/v1/commit", json!({"mutations": []}), None).await.into_success();
-        backend.set_failing_prefix(Some("data/"));
+        backend.set_failing_prefix((!is_silent).then_some("data/"));
+        let held_gets = is_silent.then(|| backend.range_lock.try_write().unwrap());
         let end_outage = async {
             sleep(Duration::from_secs(6)).await;
+            drop(held_gets);
             backend.set_failing_prefix(None);
         };
         let (reply, ()) = tokio::join!(call_service(&service, path, request, None), end_outage);

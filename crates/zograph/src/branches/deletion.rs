@@ -169,15 +169,19 @@ impl Database {
         let state = self.open_state(branch, None).await?;
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
-        let (own, _) = state.to_ancestor();
         let mut holders = Vec::from_iter(self.open_merge_target(MAIN_BRANCH, targets).await?);
+        for main in &holders {
+            if self.has_diverged(&state, main, branch).await? {
+                return Err(create_unmerged_error(&state));
+            }
+        }
         let comparison = AncestryComparison::read(&state, &holders);
         let comparison = self.run_with_working_set(MAX_DIFF_BYTES, comparison).await?;
         let mut target_names = BTreeSet::new();
         for range in comparison.into_updates() {
             let Some(required) = self.find_last_change(&range).await? else { continue };
             let (name, commit) = (&range.incarnation.branch, (&range.incarnation, required));
-            if is_merged(commit, &holders, &own).await? {
+            if self.is_merged(commit, &holders, &state).await? {
                 continue;
             }
             // An inherited commit is safe while its own branch exists, also if that expires. A later
@@ -187,12 +191,12 @@ impl Database {
                     Some(it) if it.to_ancestor().0 == range.incarnation => Some(it),
                     _ => self.open_merge_target(name, targets).await?,
                 };
-                if is_merged(commit, origin.as_slice(), &own).await? {
+                if self.is_merged(commit, origin.as_slice(), &state).await? {
                     target_names.insert(name.clone());
                     continue;
                 }
             }
-            let holder = self.find_merge_target(commit, &own, targets).await?;
+            let holder = self.find_merge_target(commit, &state, targets).await?;
             let holder = holder.ok_or_else(|| create_unmerged_error(&state))?;
             target_names.insert(holder.revision.branch.clone());
             holders.push(holder);
@@ -206,7 +210,7 @@ impl Database {
     async fn find_merge_target(
         &self,
         commit @ (incarnation, version): (&Incarnation, u64),
-        deleted: &Incarnation,
+        deleted: &State,
         targets: MergeTargets,
     ) -> Result<Option<State>> {
         let mut visited_names = BTreeSet::from([MAIN_BRANCH.to_owned()]);
@@ -222,9 +226,9 @@ impl Database {
             }
             candidates.retain(|name| visited_names.insert(name.clone()));
             let examine_branch = |name: String| async move {
-                if name != deleted.branch
+                if name != deleted.revision.branch
                     && let target = self.open_merge_target(&name, targets).await?
-                    && is_merged(commit, target.as_slice(), deleted).await?
+                    && self.is_merged(commit, target.as_slice(), deleted).await?
                 {
                     return Ok((target, Vec::new()));
                 }
@@ -300,27 +304,38 @@ impl Database {
         });
         Ok(holders.collect())
     }
-}
 
-/// Returns whether any of `targets` descends from `version` of `incarnation`. Forking `deleted` merges
-/// none of its commits.
-async fn is_merged(
-    (incarnation, version): (&Incarnation, u64),
-    targets: &[State],
-    deleted: &Incarnation,
-) -> Result<bool> {
-    for target in targets {
-        let mut rows = Vec::from_iter(incarnation.find_ancestor(&target.snapshot).await?);
-        if incarnation == deleted {
-            rows.extend(deleted.find_empty_merge(&target.snapshot).await?);
-            rows.retain(|(_, since_version)| *since_version > target.lineage.created_version);
-        }
-        let is_own = target.to_ancestor().0 == *incarnation && target.revision.version >= version;
-        if is_own || rows.iter().any(|(ancestor, _)| ancestor.version >= version) {
-            return Ok(true);
-        }
+    /// Whether a restore has given versions that `deleted` and `target` share to other commits: those
+    /// of `source` in the ancestry of `target`, or those of `target` in the ancestry of `deleted`.
+    async fn has_diverged(&self, deleted: &State, target: &State, source: &str) -> Result<bool> {
+        Ok(self.has_lost_ancestor(target, source).await?
+            || self.has_lost_ancestor(deleted, &target.revision.branch).await?)
     }
-    Ok(false)
+
+    /// Returns whether any of `targets` descends from `version` of `incarnation`. Forking `deleted` merges
+    /// none of its commits.
+    async fn is_merged(
+        &self,
+        (incarnation, version): (&Incarnation, u64),
+        targets: &[State],
+        deleted: &State,
+    ) -> Result<bool> {
+        for target in targets {
+            let mut rows = Vec::from_iter(incarnation.find_ancestor(&target.snapshot).await?);
+            if *incarnation == deleted.to_ancestor().0 {
+                rows.extend(incarnation.find_empty_merge(&target.snapshot).await?);
+                rows.retain(|(_, since_version)| *since_version > target.lineage.created_version);
+            }
+            let is_own =
+                target.to_ancestor().0 == *incarnation && target.revision.version >= version;
+            if (is_own || rows.iter().any(|(ancestor, _)| ancestor.version >= version))
+                && !self.has_diverged(deleted, target, &incarnation.branch).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 fn check_replayed_mode(

@@ -104,15 +104,32 @@ impl Database {
         }
     }
 
-    async fn check_source_commit(&self, state: &State, source: &str) -> Result<()> {
-        let lost_version = match find_source_commit(state, source).await? {
+    /// Whether the ancestry of `state` names a commit of another branch `source` that a restore has
+    /// removed. Its versions of `source` then say nothing about the present commits of that branch.
+    #[boxed_future]
+    pub(super) async fn has_lost_ancestor(&self, state: &State, source: &str) -> Result<bool> {
+        if state.revision.branch == source {
+            return Ok(false);
+        }
+        match self.find_lost_version(state, source).await {
+            // The branch was given up, so it has no other commits.
+            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
+            version => Ok(version?.is_some()),
+        }
+    }
+
+    async fn find_lost_version(&self, state: &State, source: &str) -> Result<Option<u64>> {
+        Ok(match find_source_commit(state, source).await? {
             Some((version, id)) => {
                 let actual_id = self.get_branch(source)?.find_commit_id(version).await?;
                 (actual_id != Some(id)).then_some(version)
             }
             None => Box::pin(self.find_lost_ancestor(state, source)).await?,
-        };
-        let Some(version) = lost_version else { return Ok(()) };
+        })
+    }
+
+    async fn check_source_commit(&self, state: &State, source: &str) -> Result<()> {
+        let Some(version) = self.find_lost_version(state, source).await? else { return Ok(()) };
         let message = format!(
             "branch {:?} descends from a version {version} of branch {source:?} that the store no \
              longer has: a restore of an earlier copy has left this branch behind. Export the rows \

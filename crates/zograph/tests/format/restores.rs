@@ -385,3 +385,35 @@ async fn a_read_that_cannot_refresh_a_collected_state_reports_the_stores_error()
     *store.denied_suffix.lock() = None;
     assert_eq!(scan_names(&reader, "main", json!(4)).await.unwrap().len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_not_merged_because_a_restore_has_given_its_version_to_another() {
+    // The branch that is restored, the target of its merge or fork, and the branch to delete.
+    for (restored, other, deleted) in [
+        ("agent", "main", "agent"),
+        ("agent", "review", "agent"),
+        ("main", "child", "child"),
+        ("agent", "child", "child"),
+    ] {
+        let (store, old, _) = create_copied_database().await;
+        for branch in ["agent", "review"] {
+            send_call(&old, "create_branch", json!({"branch": branch})).await.unwrap();
+        }
+        sleep(IDLE_DELAY).await;
+        let key = format_head_key(restored);
+        let head = store.copy_objects()[&key].clone();
+        insert_row(&old, restored, "lost").await.unwrap();
+        let method = if other == "child" { "create_branch" } else { "merge_branch" };
+        send_call(&old, method, json!({"branch": other, "source": restored})).await.unwrap();
+        sleep(IDLE_DELAY).await;
+        let mut objects = store.copy_objects();
+        objects.insert(key, head);
+        store.replace_objects(&objects).await;
+
+        let new = store.start_process();
+        insert_row(&new, restored, "later").await.unwrap();
+        let request = json!({"branch": deleted, "force": false});
+        let outcome = send_call(&new, "delete_branch", request).await.map_err(|error| error.code);
+        assert_eq!(outcome, Err(ErrorCode::Conflict), "{restored} is restored beside {other}");
+    }
+}

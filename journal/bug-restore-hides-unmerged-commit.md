@@ -1,0 +1,8 @@
+# After a restore, `gc` deleted a branch with an unmerged commit
+
+- **Found by:** a model tester of the operator's tools.
+- **Symptom:** A fork was merged at version 2, and its head was then restored to version 1. Its next commit got version 2 again. An expiry, and a deletion without `force`, took it for merged.
+- **Cause:** The check compared version numbers, but not the commit IDs that forks and merges record.
+- **Fix:** A branch counts as a target only if neither it nor the deleted branch descends from a commit of the other that a restore has removed. That also keeps a fork that has the last copy of such a commit.
+- **Cost:** Up to two lookups in logs for each target. Such a branch needs `force` even if all its present commits were merged before the restore.
+- **Test:** `a_commit_is_not_merged_because_a_restore_has_given_its_version_to_another`.

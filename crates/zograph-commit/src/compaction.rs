@@ -194,6 +194,20 @@ impl Compaction {
     }
 }
 
+/// Returns whether the `result` of a rewrite by `job` says that a commit has dropped or replaced its
+/// tree. Any other failure is returned.
+pub(crate) async fn is_replaced(job: &Job, result: Result<()>) -> Result<bool> {
+    match result {
+        Err(error) if error.code == ErrorCode::Conflict => {
+            // While the claim holds, only a commit can have removed the inputs.
+            let (_, latest) = job.branch().read_state().await?;
+            latest.get_control().find_job(job.id()).ok_or(error)?;
+            Ok(true)
+        }
+        result => result.map(|()| false),
+    }
+}
+
 impl Worker<'_> {
     async fn plan_tree(&self, tree: TreeId) -> Result<Vec<Plan>> {
         let (options, name) = (&self.compaction.options, self.job.branch().name());
@@ -269,15 +283,9 @@ impl Worker<'_> {
     async fn rewrite_tree(&self, plans: Vec<Plan>) -> Result<()> {
         let tree_count = u64::from(!plans.is_empty());
         for plan in plans {
-            match self.execute_plan(plan).await {
-                Err(error) if error.code == ErrorCode::Conflict => {
-                    // While the claim holds, only a commit can have removed the inputs.
-                    let (_, latest) = self.job.branch().read_state().await?;
-                    latest.get_control().find_job(self.job.id()).ok_or(error)?;
-                    self.report.lock().replaced_tree_count += 1;
-                    return Ok(());
-                }
-                result => result?,
+            if is_replaced(self.job, self.execute_plan(plan).await).await? {
+                self.report.lock().replaced_tree_count += 1;
+                return Ok(());
             }
         }
         self.report.lock().tree_count += tree_count;

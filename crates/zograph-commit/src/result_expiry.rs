@@ -7,6 +7,7 @@ use bytes::Bytes;
 use zograph_store::boxed_future;
 use zograph_table::{Entry, KeyRange, Layer, Run, ScanOptions, Scanner, TombstonePolicy};
 
+use crate::compaction::is_replaced;
 use crate::format::{
     LOG_TREE, LogEntry, SETTING_TREE, WRITE_ID_TREE, WriteRecord, decode_row, encode_row,
 };
@@ -31,7 +32,10 @@ async fn unpack_other_trees(job: &Job) -> Result<()> {
                 let output =
                     tables.merge_runs(job.namer(), &[run], keys, TombstonePolicy::Keep, 1).await?;
                 let outputs = output.into_iter().collect();
-                job.publish_rewrite(Rewrite { tree, inputs, outputs, purged_version: 0 }).await?;
+                let rewrite = Rewrite { tree, inputs, outputs, purged_version: 0 };
+                if is_replaced(job, job.publish_rewrite(rewrite).await).await? {
+                    break;
+                }
             }
         }
     }

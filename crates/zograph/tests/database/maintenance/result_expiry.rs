@@ -165,3 +165,31 @@ async fn a_collection_succeeds_if_a_deleted_name_is_used_and_deleted_again_durin
     }
     panic!("no collection was paused during the job that erases results");
 }
+
+#[tokio::test(start_paused = true)]
+async fn table_that_is_dropped_at_any_time_does_not_fail_the_erasure() {
+    for delay_ms in (0..).step_by(20) {
+        let (cluster, _) = Cluster::create(1).await;
+        let writer = cluster.start_process();
+        send_statement(&writer, "main", "old").await;
+        writer.commit("main", json!([])).await;
+        expire_history(&cluster).await;
+        let start = tokio::time::Instant::now();
+        let compact = async {
+            writer.compact(json!({})).await;
+            start.elapsed()
+        };
+        let delay = std::time::Duration::from_millis(delay_ms);
+        let drop_tables = async {
+            tokio::time::sleep(delay).await;
+            let tables = ["Imports", "File"].map(|it| json!({"op": "drop_table", "table": it}));
+            writer.commit("main", json!(tables)).await;
+        };
+        let (duration, ()) = tokio::join!(compact, drop_tables);
+        assert!(!has_stored_rows(&cluster, "main", "old").await, "drop after {delay:?}");
+        if delay > duration {
+            assert!(delay_ms > 20, "no drop was concurrent with the compaction");
+            break;
+        }
+    }
+}

@@ -1,5 +1,7 @@
 //! An estimate of the store's clock. See `journal/commit-times.md`.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -77,6 +79,8 @@ struct State {
     response: Option<Sample>,
     /// What to add to a `Date` to get a modification time.
     response_offset_ms: i64,
+    /// The latest start of a request that has reported a time.
+    request_start: Option<Instant>,
     /// Whether `response` contradicts `modification`, so that `Date` or the monotonic clock is wrong.
     is_contradicted: bool,
 }
@@ -85,7 +89,8 @@ impl State {
     /// The estimate is kept while the sample agrees with it, so that truncation does not make it
     /// step back. It is replaced when it is behind the sample or provably ahead.
     fn record_sample(&mut self, sample: Sample) {
-        let Sample { store_ms, end: now, .. } = sample;
+        let Sample { store_ms, start, end: now } = sample;
+        self.request_start = self.request_start.max(Some(start));
         let mut estimate = Estimate {
             store_us: store_ms.saturating_mul(1000),
             updated_at: now,
@@ -122,6 +127,7 @@ impl StoreClock {
     pub fn record_response_time(&self, response_ms: u64, request_start: Instant) {
         let mut state = self.0.lock();
         state.response = Some(Sample::new(response_ms, request_start));
+        state.request_start = state.request_start.max(Some(request_start));
         let store_ms = response_ms.saturating_add_signed(state.response_offset_ms);
         let sample = Sample::new(store_ms, request_start);
         state.is_contradicted = state.modification.is_some_and(|modification| {
@@ -173,18 +179,25 @@ impl StoreClock {
     }
 
     /// Whether the last response is so old that a commit would get its time instead of the present one.
-    pub(crate) fn is_stale(&self) -> bool {
-        let max_age_ms = u128::from(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
-        let is_old = |sample: Sample| sample.end.elapsed().as_millis() > max_age_ms;
+    /// A late response reports an old time, so its request must not have begun long before `arrival`,
+    /// the time since which the commit has been waiting.
+    pub(crate) fn is_stale(&self, arrival: Instant) -> bool {
+        let max_age = Duration::from_millis(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
+        let is_old = |sample: Sample| sample.end.elapsed() > max_age;
         let state = self.0.lock();
+        let Some(response) = state.response else { return false };
         // Only probes report the time once a gateway stops sending `Date`.
-        state.response.is_some_and(is_old) && state.modification.is_none_or(is_old)
+        is_old(response) && state.modification.is_none_or(is_old)
+            || state.request_start.is_some_and(|start| start + max_age < arrival)
     }
 
     /// Returns once the clock is not [stale](Self::is_stale).
-    pub(crate) async fn wait_for_response(&self) {
-        let response = self.1.notified();
-        if self.is_stale() {
+    pub(crate) async fn wait_for_response(&self, arrival: Instant) {
+        loop {
+            let response = self.1.notified();
+            if !self.is_stale(arrival) {
+                return;
+            }
             response.await;
         }
     }
@@ -212,8 +225,6 @@ impl StoreClock {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::advance;
 
     use super::*;
@@ -232,10 +243,11 @@ mod tests {
         let clock = StoreClock::default();
         clock.record_response_time(START_MS, Instant::now());
         advance(Duration::from_secs(10)).await;
-        assert!(clock.is_stale());
+        let arrival = Instant::now();
+        assert!(clock.is_stale(arrival));
         let probe = async { clock.record_modification_time(START_MS + 10_000, Instant::now()) };
-        let wait = tokio::time::timeout(Duration::from_secs(1), clock.wait_for_response());
-        assert!(futures::join!(wait, probe).0.is_ok() && !clock.is_stale());
+        let wait = tokio::time::timeout(Duration::from_secs(1), clock.wait_for_response(arrival));
+        assert!(futures::join!(wait, probe).0.is_ok() && !clock.is_stale(arrival));
         assert_eq!(clock.estimate_commit_time_ms(), Some(START_MS + 10_000));
     }
 

@@ -42,19 +42,21 @@ impl Store {
         self.estimate_commit_time_ms()
     }
 
-    /// Whether the store's last response is too old for [`Store::estimate_commit_time_ms`].
-    pub fn has_stale_clock(&self) -> bool {
-        self.shared.clock.is_stale()
+    /// Whether the store's last response is too old for [`Store::estimate_commit_time_ms`] of a
+    /// commit that has been waiting since `arrival`.
+    pub fn has_stale_clock(&self, arrival: Instant) -> bool {
+        self.shared.clock.is_stale(arrival)
     }
 
     /// Waits, with no timeout, until [`Store::has_stale_clock`] is false. The object `key` must exist.
     #[boxed_future]
     pub async fn refresh_stale_clock(&self, key: &str) {
+        let arrival = Instant::now();
         let send_requests = async {
             let _guard = self.shared.clock_refresh.lock().await;
             loop {
                 // A directory reports its time only for a put.
-                if self.get_range(key, 0..1).await.is_ok() && self.has_stale_clock() {
+                if self.get_range(key, 0..1).await.is_ok() && self.has_stale_clock(arrival) {
                     self.start_clock_probe();
                 }
                 tokio::time::sleep(CLOCK_PROBE_TIMEOUT).await;
@@ -62,7 +64,7 @@ impl Store {
         };
         tokio::select! {
             biased;
-            () = self.shared.clock.wait_for_response() => {}
+            () = self.shared.clock.wait_for_response(arrival) => {}
             () = send_requests => {}
         }
     }

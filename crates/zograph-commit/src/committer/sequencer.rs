@@ -215,8 +215,9 @@ impl Sequencer {
             }
             let validity = self.check_evaluation(&queued, &mut evaluation);
             if validity == Validity::Valid {
+                let arrival = queued.deadline - super::EVALUATION_TIMEOUT;
                 if evaluation.record.commit.is_some()
-                    && self.committer.scope.store().has_stale_clock()
+                    && self.committer.scope.store().has_stale_clock(arrival)
                 {
                     self.flush_group();
                     let refresh = self.committer.start_clock_refresh(&queued, evaluation);

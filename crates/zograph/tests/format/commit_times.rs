@@ -100,3 +100,18 @@ async fn a_dead_job_frees_its_write_id_after_a_backward_step_of_the_clock() {
     assert!(!is_held, "the dead job holds its write ID");
     assert_eq!(status.unwrap()["status"], "not_committed");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_gets_no_time_from_a_late_response() {
+    let (store, database) = create_expiring_branch().await;
+    let branch = database.node().get_branch("agent").unwrap();
+    sleep(Duration::from_secs(10)).await;
+    *store.response_delay.lock() = Duration::from_secs(7);
+    database.store().get(branch.name().head_key()).await.unwrap();
+    *store.response_delay.lock() = Duration::ZERO;
+    let start_ms = database.store().runtime().read_wall_clock_ms();
+    insert_row(&database, "agent", "late").await.unwrap();
+    let time_ms = branch.read_head().await.unwrap().unwrap().head.state.time_ms;
+    let lag_ms = start_ms.saturating_sub(time_ms);
+    assert!(lag_ms <= 1000, "the commit's time is {lag_ms} ms before its request");
+}

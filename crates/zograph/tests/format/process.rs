@@ -38,6 +38,8 @@ pub(crate) struct SharedStore {
     pub(crate) reports_time: bool,
     /// Added to the latency of every request.
     pub(crate) request_delay: Arc<Mutex<Duration>>,
+    /// Delays each response after it has got the time that it reports.
+    pub(crate) response_delay: Arc<Mutex<Duration>>,
 }
 
 /// One process's connection.
@@ -69,6 +71,7 @@ impl SharedStore {
             etag_suffix,
             reports_time: false,
             request_delay: Arc::default(),
+            response_delay: Arc::default(),
         };
         store.replace_objects(objects).await;
         store
@@ -117,6 +120,10 @@ impl Connection {
         }
         if self.store.reports_time {
             let time_ms = self.store.runtime.read_wall_clock_ms() / 1000 * 1000;
+            let response_delay = *self.store.response_delay.lock();
+            if !response_delay.is_zero() {
+                sleep(response_delay).await;
+            }
             self.clock.record_response_time(time_ms, start);
         }
         &self.store.objects

@@ -9,7 +9,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `error`, `observable`, `flow`, `statistics` | Basic types |
+//! | `error`, `observable`, `flow`, `json`, `statistics` | Basic types |
 //! | `format`, `name`, `name_witness` | The stored objects and their keys |
 //! | `key_generator` | Integers that are unique in the database |
 //! | `state`, `evaluator` | Snapshots and transactions: the result of applying the log |

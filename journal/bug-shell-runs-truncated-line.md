@@ -1,14 +1,16 @@
-# With `TERM=dumb`, the shell ran a truncated statement
+# The shell ran a truncated statement
 
 **Found by** a model tester of the clients.
 
-**How it showed.** A line of over 4,095 bytes lost its `WHERE`, and the statement wrote every row.
+**How it showed.** A line of over 4,095 bytes lost its `WHERE`, and the statement wrote every row. That needed `TERM=dumb`, or a paste while another
+statement ran.
 
-**Cause.** The editor leaves such a terminal in canonical mode, in which Linux drops the end of a long line.
+**Cause.** The editor leaves the terminal in canonical mode between two lines, and a dumb one always. Linux then drops the end of a long line.
 
-**Fix.** A line of that length is refused there, with the input through the next line that ends with `;`. Ctrl-C, which is a signal in that mode, now
-discards an unfinished statement too.
+**Fix.** The shell leaves that mode for as long as it runs, and reads the lines of a dumb terminal itself.
 
-**Cost.** If the long line ended its statement, the next one is discarded as well. The error says so.
+**Failed attempt.** Refusing a long line cannot tell where its statement ends. A model tester made that version discard a `BEGIN` and a `:branch`.
 
-**Test.** `a_statement_with_a_line_that_the_terminal_truncates_is_not_run`.
+**Cost.** A dumb terminal echoes Backspace and Ctrl-U as control characters, although they work.
+
+**Test.** `a_long_line_is_not_truncated_while_a_result_is_printed`, `a_dumb_terminal_can_erase_and_discard_input`.

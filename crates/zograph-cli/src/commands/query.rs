@@ -2,6 +2,7 @@
 
 mod shell;
 mod stream;
+mod terminal;
 mod transaction;
 
 use std::io::{self, IsTerminal};

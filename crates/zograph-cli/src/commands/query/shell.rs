@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::FutureExt;
+use nix::sys::termios::LocalFlags;
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
 use rustyline::highlight::Highlighter;
@@ -16,6 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use zograph::query::{QueryRequest, split_statements};
 use zograph_store::boxed_future;
 
+use super::terminal::{ModeGuard, is_plain_terminal, read_plain_line};
 use super::{parse_parameter, run_statement};
 use crate::client::Client;
 use crate::output::{Output, escape_controls, print_line};
@@ -23,10 +25,6 @@ use crate::output::{Output, escape_controls, print_line};
 const HISTORY_LENGTH: usize = 1_000;
 /// Stands for a typed C1 control character, whose code point the editor does not report.
 const SUBSTITUTE: char = '\u{2426}';
-/// A terminal in canonical mode drops the bytes of a line beyond this length.
-const MAX_CANONICAL_LINE_BYTES: usize = 4_095;
-/// The values of `TERM` for which the editor leaves the terminal in canonical mode.
-const CANONICAL_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 const HELP: &str =
     "End a statement with `;`, and a command with its line. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
   :branch NAME          use this branch
@@ -104,15 +102,11 @@ fn split_steps(input: &str) -> Option<Vec<Step<'_>>> {
     remainder.is_empty().then_some(steps)
 }
 
-/// Returns whether the terminal may have dropped the end of `line`.
-fn is_truncated(line: &str) -> bool {
-    let is_canonical = |name: String| CANONICAL_TERMINALS.contains(&&*name.to_lowercase());
-    line.len() >= MAX_CANONICAL_LINE_BYTES && std::env::var("TERM").is_ok_and(is_canonical)
-}
-
-fn starts_with_keyword(statement: &str, keywords: &[&str]) -> bool {
-    let word = statement.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
-    keywords.iter().any(|keyword| keyword.eq_ignore_ascii_case(word))
+/// Returns the first two words of a statement or a command, in upper case, after any SQL comments.
+fn list_leading_words(text: &str) -> Vec<String> {
+    let lines = text.lines().filter(|line| !line.trim_start().starts_with("--"));
+    let words = lines.flat_map(|line| line.trim_start_matches(':').split_whitespace());
+    words.take(2).map(str::to_uppercase).collect()
 }
 
 /// Returns the command that decides the outcome of `write_id`, quoted for a POSIX shell.
@@ -142,6 +136,7 @@ pub(super) async fn run_shell(
     client: &Client,
     output: Output,
 ) -> Result<()> {
+    let _guard = ModeGuard::clear_flags(LocalFlags::ICANON)?;
     let history_config = Config::builder().max_history_size(HISTORY_LENGTH)?.build();
     let mut editor = create_editor(FileHistory::with_config(&history_config))?;
     let history_path = get_history_path();
@@ -152,33 +147,25 @@ pub(super) async fn run_shell(
     let (is_interrupted, is_in_transaction_block) = (false, false);
     let mut shell =
         Shell { template, client, output, interrupts, is_interrupted, is_in_transaction_block };
-    let (mut input, mut is_skipping_lines) = (String::new(), false);
+    let mut input = String::new();
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
         // An embedded committer keeps running while the terminal is read.
         let line;
         (editor, line) = tokio::task::spawn_blocking(move || {
-            let line = editor.readline(&prompt);
+            let line = if is_plain_terminal() {
+                read_plain_line(&prompt)
+            } else {
+                editor.readline(&prompt)
+            };
             (editor, line)
         })
         .await?;
-        // In canonical mode, Ctrl-C is a signal, and the read continues.
-        let has_signal = shell.interrupts.recv().now_or_never().is_some();
-        if has_signal || matches!(line, Err(ReadlineError::Interrupted)) {
-            (input, is_skipping_lines, shell.is_in_transaction_block) = Default::default();
-        }
         match line {
-            Ok(line) if is_truncated(&line) => {
-                eprintln!(
-                    "error: this terminal truncates a line at {MAX_CANONICAL_LINE_BYTES} bytes, so the \
-                     input is discarded through the next line that ends with `;`; split the line, \
-                     or use --file"
-                );
-                (input, is_skipping_lines) = (String::new(), true);
-            }
-            Ok(line) if is_skipping_lines => is_skipping_lines = !line.trim_end().ends_with(';'),
             Ok(line) => input += &(line + "\n"),
-            Err(ReadlineError::Interrupted) => {}
+            Err(ReadlineError::Interrupted) => {
+                (input, shell.is_in_transaction_block) = Default::default();
+            }
             Err(ReadlineError::Eof) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
@@ -189,7 +176,11 @@ pub(super) async fn run_shell(
         for step in steps {
             let result = match step {
                 Step::Command(":quit" | ":exit") => return Ok(()),
-                Step::Statement(statement) if shell.skip_transaction_block(statement) => Ok(()),
+                Step::Command(text) | Step::Statement(text)
+                    if shell.skip_transaction_block(text) =>
+                {
+                    Ok(())
+                }
                 Step::Command(text) | Step::Statement(text) if text.contains(SUBSTITUTE) => {
                     Err(anyhow!(
                         "{SUBSTITUTE} marks a control character that the shell cannot read; \
@@ -235,17 +226,21 @@ impl Shell<'_> {
         ))
     }
 
-    /// Returns whether `statement` belongs to a block from `BEGIN` to `COMMIT`, and reports it if so.
-    fn skip_transaction_block(&mut self, statement: &str) -> bool {
-        if starts_with_keyword(statement, &["BEGIN", "START"]) {
+    /// Returns whether `text` is a statement of a block from `BEGIN` to `COMMIT`, and reports it if so.
+    /// Those two may also be commands, as in the shell of Neo4j.
+    fn skip_transaction_block(&mut self, text: &str) -> bool {
+        let words = list_leading_words(text);
+        let words = Vec::from_iter(words.iter().map(String::as_str));
+        let is_end =
+            matches!(words[..], ["COMMIT" | "ROLLBACK" | "END", ..]) && words.get(1) != Some(&"TO");
+        if matches!(words[..], ["BEGIN" | "START", ..]) {
             self.is_in_transaction_block = true;
             eprintln!(
                 "error: the shell has no transactions, and runs no statement until COMMIT, ROLLBACK \
                  or Ctrl-C; use `zograph query --transaction`"
             );
-        } else if self.is_in_transaction_block {
-            self.is_in_transaction_block =
-                !starts_with_keyword(statement, &["COMMIT", "ROLLBACK", "END"]);
+        } else if self.is_in_transaction_block && (is_end || !text.starts_with(':')) {
+            self.is_in_transaction_block = !is_end;
             eprintln!("error: the statement follows BEGIN, and was not run");
         } else {
             return false;

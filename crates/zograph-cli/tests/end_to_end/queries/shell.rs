@@ -146,27 +146,47 @@ async fn a_statement_with_a_typed_control_character_is_refused() {
 
 #[tokio::test]
 async fn no_statement_between_begin_and_commit_is_run() {
-    let (cluster, mut terminal) = start_shell_with_table().await;
-    terminal
-        .send_keys("begin;\rCREATE (:File {path: 'a'});\rCOMMIT;\rCREATE (:File {path: 'b'});\r")
-        .await;
-    terminal.read_until(" ms").await;
-    terminal.synchronize_input().await;
-    assert_eq!(list_paths(&cluster).await, json!([["b"]]));
+    for (start, end) in [
+        ("begin;", "COMMIT;"),
+        (":begin", ":rollback"),
+        ("-- comment\rBEGIN;\rROLLBACK TO SAVEPOINT a;", "ROLLBACK;"),
+    ] {
+        let (cluster, mut terminal) = start_shell_with_table().await;
+        let [first, second] = ["a", "b"].map(|path| format!("CREATE (:File {{path: '{path}'}});"));
+        terminal.send_keys(&format!("{start}\r{first}\r{end}\r{second}\r")).await;
+        terminal.read_until(" ms").await;
+        terminal.synchronize_input().await;
+        assert_eq!(list_paths(&cluster).await, json!([["b"]]), "{start}");
+    }
 }
 
 #[tokio::test]
-async fn a_statement_with_a_line_that_the_terminal_truncates_is_not_run() {
+async fn a_long_line_is_not_truncated_while_a_result_is_printed() {
+    for terminal_type in ["xterm", "dumb"] {
+        let (cluster, _) = start_shell_with_table().await;
+        let mut terminal =
+            Terminal::start_shell_in(terminal_type, &cluster.get_url(), "main").await;
+        // The result is larger than the buffer of the terminal, so printing it waits for the test.
+        terminal.send_keys("UNWIND range(1, 10000) AS n RETURN 'row' + toString(n);\r").await;
+        terminal.read_until("row1").await;
+        let padding = " ".repeat(4_200);
+        let lines = format!(
+            "UNWIND ['a', 'b'] AS path WITH path{padding}WHERE path = 'a'\r\
+             CREATE (:File {{path: path}});\r"
+        );
+        terminal.send_keys(&lines).await;
+        terminal.read_until("committed").await;
+        assert_eq!(list_paths(&cluster).await, json!([["a"]]), "{terminal_type}");
+    }
+}
+
+#[tokio::test]
+async fn a_dumb_terminal_can_erase_and_discard_input() {
     let (cluster, _) = start_shell_with_table().await;
     let mut terminal = Terminal::start_shell_in("dumb", &cluster.get_url(), "main").await;
-    let padding = " ".repeat(4_200);
-    terminal
-        .send_keys(&format!(
-            "UNWIND ['a', 'b'] AS path WITH path{padding}WHERE path = 'a'\r\
-             CREATE (:File {{path: path}});\rCREATE (:File {{path: 'c'}});\r"
-        ))
-        .await;
-    terminal.read_until(" ms").await;
-    terminal.synchronize_input().await;
-    assert_eq!(list_paths(&cluster).await, json!([["c"]]));
+    terminal.send_keys("CREATE (:File {path: 'a'})\r").await;
+    terminal.read_until("... ").await;
+    terminal.send_keys("\x03x\x15CREATE (:File {path: 'bé\x7f'});\r").await;
+    terminal.read_until("committed").await;
+    assert_eq!(list_paths(&cluster).await, json!([["b"]]));
 }

@@ -1,0 +1,60 @@
+//! The terminal of the shell. In canonical mode, Linux drops the bytes of a line beyond 4,095, so the
+//! shell leaves that mode for as long as it runs.
+
+use std::io::{self, Write};
+
+use nix::sys::termios::{
+    LocalFlags, SetArg, SpecialCharacterIndices, Termios, tcgetattr, tcsetattr,
+};
+use rustyline::error::ReadlineError;
+
+/// The values of `TERM` for which the editor relies on canonical mode.
+const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+
+/// Restores the earlier mode of stdin when it is dropped.
+pub(super) struct ModeGuard(Termios);
+
+impl ModeGuard {
+    /// Clears `flags`, and makes a read return as soon as there is a byte.
+    pub(super) fn clear_flags(flags: LocalFlags) -> nix::Result<Self> {
+        let original = tcgetattr(io::stdin())?;
+        let mut mode = original.clone();
+        mode.local_flags.remove(flags);
+        mode.control_chars[SpecialCharacterIndices::VMIN as usize] = 1;
+        mode.control_chars[SpecialCharacterIndices::VTIME as usize] = 0;
+        tcsetattr(io::stdin(), SetArg::TCSANOW, &mode)?;
+        Ok(Self(original))
+    }
+}
+
+impl Drop for ModeGuard {
+    fn drop(&mut self) {
+        let _ = tcsetattr(io::stdin(), SetArg::TCSANOW, &self.0);
+    }
+}
+
+pub(super) fn is_plain_terminal() -> bool {
+    std::env::var("TERM").is_ok_and(|name| PLAIN_TERMINALS.contains(&&*name.to_lowercase()))
+}
+
+/// Reads a line without escape sequences. It takes Backspace, Ctrl-U, Ctrl-C and Ctrl-D.
+pub(super) fn read_plain_line(prompt: &str) -> rustyline::Result<String> {
+    // As a signal, Ctrl-C would leave the bytes that were read before it.
+    let _guard = ModeGuard::clear_flags(LocalFlags::ISIG)?;
+    write!(io::stdout(), "{prompt}")?;
+    io::stdout().flush()?;
+    let (mut line, mut byte) = (Vec::new(), [0]);
+    while nix::unistd::read(io::stdin(), &mut byte)? > 0 {
+        match byte[0] {
+            b'\n' | b'\r' => return Ok(String::from_utf8(line).map_err(io::Error::other)?),
+            0x03 => return Err(ReadlineError::Interrupted),
+            0x04 if line.is_empty() => break,
+            0x04 => {}
+            // The bytes of a character after its first have this form.
+            0x08 | 0x7f => while line.pop().is_some_and(|byte: u8| byte & 0xc0 == 0x80) {},
+            0x15 => line.clear(),
+            byte => line.push(byte),
+        }
+    }
+    Err(ReadlineError::Eof)
+}

@@ -10,7 +10,11 @@
 JavaScript writes, and another generated key of the branch rounds to that integer. A number in any other form shows an exact writer, and exempts the
 request. Other clients, and integers that are near no key, are unaffected.
 
-**What remains.** A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys
+**Failed attempt.** The first version read digits in every string, and scanned edges only if the first page had an old key. A model tester had a
+write ID refused, and changed the wrong edge behind 1,100 new ones.
+
+**What remains.** Only the latest version and 256 integers of a request are examined.
+A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys
 4611686018427388905 (A) and 4611686018427389000 (B). Such a client that has read A sends the same bytes as an exact client that has read B, so every
 rule affects both.
 
@@ -20,8 +24,7 @@ rule affects both.
 | Return such keys as strings | Every exact client gets another type for an `int64` column |
 | Give the rows new keys in the upgrade | Keys that clients and earlier versions have stored would name no row |
 
-**Cost.** Such a request reads up to 2,048 rows of each node table with generated keys. If it names `_id`, it also scans each edge table whose first
-1,024 rows have a key above 2^53. A JavaScript client that parses exactly must send its own `User-Agent` to name the one key in several hundred that
+**Cost.** Such a request reads up to 2,048 rows of each node table with generated keys. If it names `_id`, it also scans each such edge table. A JavaScript client that parses exactly must send its own `User-Agent` to name the one key in several hundred that
 has the rounded form.
 
 **Test.** `javascript_client_cannot_name_another_row_with_a_rounded_key`. `key_of_release_2_survives_a_json_parser_that_uses_floats` is expected to

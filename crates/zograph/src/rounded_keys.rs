@@ -24,42 +24,65 @@ fn round_integer(integer: i64) -> Option<i64> {
     (integer as f64).to_string().parse().ok()
 }
 
+/// Calls `visit` with each word or number of `text`, and with each string including its quotes.
+fn visit_tokens<'a>(mut text: &'a [u8], quotes: &[u8], mut visit: impl FnMut(&'a [u8])) {
+    let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
+    while let [first, remainder @ ..] = text {
+        let mut length = 1;
+        if quotes.contains(first) {
+            while text.get(length).is_some_and(|byte| byte != first) {
+                length += 1 + usize::from(text[length] == b'\\');
+            }
+            length = text.len().min(length + 1);
+            visit(&text[..length]);
+        } else if is_word(first)
+            || *first == b'.' && remainder.first().is_some_and(u8::is_ascii_digit)
+        {
+            length += remainder.iter().take_while(|byte| is_word(byte)).count();
+            visit(&text[..length]);
+        }
+        text = &text[length..];
+    }
+}
+
 /// The integers above 2^53 in a request that may be the results of rounding.
+#[derive(Default)]
 pub struct RoundedIntegers {
     integers: BTreeSet<i64>,
     names_generated_key: bool,
 }
 
 impl RoundedIntegers {
-    /// Finds those of the JSON text `json`, also within its statements. Returns `None` if it has none,
-    /// or has a number that shows that its writer is exact.
+    /// Finds those among the numbers of the JSON text `json` and of its statements. Returns `None` if it
+    /// has none, or has a number that shows that its writer is exact.
     pub fn find_integers(json: &[u8]) -> Option<Self> {
-        let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
-        let (mut integers, mut names_generated_key) = (BTreeSet::new(), false);
-        let (mut is_in_string, mut is_escaped, mut previous_byte) = (false, false, b' ');
-        for token in json.chunk_by(|left, right| is_word(left) && is_word(right)) {
-            is_in_string ^= token == b"\"" && !is_escaped;
-            is_escaped = token == b"\\" && !is_escaped;
-            names_generated_key |= token == GENERATED_KEY.as_bytes();
-            // Digits after a quote are text, and those after a point are a fraction.
-            if token[0].is_ascii_digit()
-                && !b"\"'.-".contains(&previous_byte)
-                && let Some(integer) = str::from_utf8(token).ok().and_then(|it| it.parse().ok())
-                && integer > MAX_EXACT_INTEGER
-            {
-                match round_integer(integer) == Some(integer) {
-                    true if integers.len() < MAX_INTEGER_COUNT => _ = integers.insert(integer),
-                    false if !is_in_string => return None,
-                    _ => {}
-                }
+        let (mut found, mut is_exact, mut is_statement) = (Self::default(), false, false);
+        visit_tokens(json, b"\"", |token| {
+            is_exact |= found.add_token(token);
+            if is_statement && let Ok(statement) = serde_json::from_slice::<String>(token) {
+                visit_tokens(statement.as_bytes(), b"\"'", |token| _ = found.add_token(token));
             }
-            previous_byte = token[0];
+            is_statement = token == b"\"query\"";
+        });
+        (!is_exact && !found.integers.is_empty()).then_some(found)
+    }
+
+    /// Returns whether `token` is a large integer that no rounding gives.
+    fn add_token(&mut self, token: &[u8]) -> bool {
+        let text = str::from_utf8(token).unwrap_or_default();
+        self.names_generated_key |= text.trim_matches('"') == GENERATED_KEY;
+        let Some(integer) = text.parse().ok().filter(|it| *it > MAX_EXACT_INTEGER) else {
+            return false;
+        };
+        let is_rounded = round_integer(integer) == Some(integer);
+        if is_rounded && self.integers.len() < MAX_INTEGER_COUNT {
+            self.integers.insert(integer);
         }
-        (!integers.is_empty()).then_some(Self { integers, names_generated_key })
+        !is_rounded
     }
 
     /// Fails if the generated key at `position` of a row in `range` of `table` differs from one of the
-    /// integers only by rounding. Ends after a first page without keys above 2^53.
+    /// integers only by rounding.
     async fn check_rows(
         &self,
         snapshot: &Snapshot,
@@ -67,13 +90,12 @@ impl RoundedIntegers {
         range: KeyRange,
     ) -> Result<()> {
         let mut scanner = snapshot.scan(table.get_primary_tree(), range, ScanOptions::default());
-        let mut has_large_key = false;
         loop {
             let rows = scanner.next_page(PAGE_LENGTH).await?;
             for row in &rows {
                 let key = table.decode_key(&row.key)?[position].as_i64().unwrap_or_default();
-                has_large_key |= key > MAX_EXACT_INTEGER;
-                let rounded = round_integer(key).filter(|rounded| *rounded != key);
+                let rounded = (key > MAX_EXACT_INTEGER).then(|| round_integer(key)).flatten();
+                let rounded = rounded.filter(|rounded| *rounded != key);
                 if let Some(integer) = rounded.filter(|it| self.integers.contains(it)) {
                     let message = format!(
                         "{integer} may be the key {key} of table {:?}, as JavaScript rounds it; \
@@ -84,7 +106,7 @@ impl RoundedIntegers {
                     return Err(Error::new(ErrorCode::InvalidRequest, message));
                 }
             }
-            if rows.is_empty() || !has_large_key {
+            if rows.is_empty() {
                 return Ok(());
             }
             tokio::task::yield_now().await;

@@ -15,8 +15,10 @@ const PRODUCT_NAMES: [&str; 8] =
     ["node", "node-fetch", "undici", "axios", "got", "needle", "deno", "bun"];
 
 #[derive(serde::Deserialize)]
-struct BranchField {
+struct BranchFields {
     branch: Option<String>,
+    /// That of a merge.
+    source: Option<String>,
 }
 
 pub(super) fn is_javascript_client(headers: &HeaderMap) -> bool {
@@ -28,8 +30,11 @@ pub(super) fn is_javascript_client(headers: &HeaderMap) -> bool {
 /// The handler refuses a malformed `body`, or a caller without the read right.
 pub(super) async fn check_rounded_keys(caller: &Caller, body: &[u8]) -> Result<()> {
     let Some(integers) = RoundedIntegers::find_integers(body) else { return Ok(()) };
-    let Ok(BranchField { branch }) = serde_json::from_slice(body) else { return Ok(()) };
-    let branch = branch.unwrap_or_else(zograph::get_main_branch);
-    let Ok(database) = caller.authorize_branch(Right::Read, &branch) else { return Ok(()) };
-    database.check_rounded_keys(&branch, &integers).await
+    let Ok(BranchFields { branch, source }) = serde_json::from_slice(body) else { return Ok(()) };
+    for branch in [branch.unwrap_or_else(zograph::get_main_branch)].into_iter().chain(source) {
+        if let Ok(database) = caller.authorize_branch(Right::Read, &branch) {
+            database.check_rounded_keys(&branch, &integers).await?;
+        }
+    }
+    Ok(())
 }

@@ -20,6 +20,8 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         "CREATE REL TABLE Link(FROM Note TO Note, _id INT64 PRIMARY KEY)",
         "UNWIND range(1, 2000) AS i CREATE (n:Note {_id: 4611686018427387904 + i, line: i}) \
          CREATE (n)-[:Link {_id: 2305843009213693952 + i}]->(n)",
+        // These edges sort before all old ones.
+        "CREATE (n:Note {line: -1}) WITH n UNWIND range(1, 1100) AS i CREATE (n)-[:Link]->(n)",
     ] {
         assert_eq!(server.post_json("/v1/query", json!({"query": query})).await.status, 200);
     }
@@ -31,7 +33,7 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
     let update = json!({"op": "update", "table": "Note", "key": {"_id": key}, "set": {"line": 0}});
     for (path, body) in [
         ("/v1/query", create_query("(n:Note {_id: $id})", key.into())),
-        ("/v1/query", create_query(&format!("(n:Note {{_id: {key}}})"), Value::Null)),
+        ("/v1/query", create_query(&format!("(n:Note {{_id:\n{key}}})"), Value::Null)),
         ("/v1/query", create_query("(n)-[:Link {_id: $id}]->()", edge_key.into())),
         ("/v1/commit", json!({"mutations": [update]})),
     ] {
@@ -45,6 +47,8 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
     for (pattern, id) in [
         ("(n:Note {_id: $id})", json!(NODE_KEY)),
         ("(n:Note {_id: toInteger($id)})", json!(key.to_string())),
+        ("(n:Note {line: 1}) WHERE $id <> ''", json!(format!("complete/{key}"))),
+        (&format!("(n:Note {{line: 1}}) WHERE 'task {key}' <> ''"), Value::Null),
         ("(n:Note {_id: $id[0]})", json!([key, NODE_KEY])),
         // A time in nanoseconds, which is near no key.
         ("(n:Note {line: 1}) WHERE n._id > $id", json!(1_800_000_000_000_000_000_i64)),

@@ -154,3 +154,27 @@ fn a_value_of_commas_in_a_single_column_is_not_skipped() {
     assert!(read_words(json!({})).unwrap_err().message.contains("expected 1 fields"));
     assert_eq!(read_words(json!({"delimiter": "\t"})).unwrap().len(), 2);
 }
+
+#[test]
+fn neither_indentation_nor_mixed_line_ends_show_quoting() {
+    let table = define_table(&[("id", "string"), ("text", "string")]);
+    for (content, no_header) in [
+        ("id,text\r\n1,\"\n2,a\n3,\"\n", false),
+        ("id,text\na:1,\"usage\na:2,    all\na:3,    help\"\n", false),
+        ("id,text\n\", quote\n12\", inches\n", false),
+        ("\", quote\n12\", inches\n", true),
+    ] {
+        let input = create_input(content, ReadOptions { no_header, ..ReadOptions::default() });
+        let error = read_rows(&table, input).unwrap_err();
+        assert!(error.message.contains("--quoting none"), "{error}");
+    }
+}
+
+/// A known issue: see `journal/bug-valid-csv-needs-quoting-option.md`.
+#[test]
+#[should_panic(expected = "two rows became one")]
+fn unquoted_values_that_start_with_a_space_are_not_taken_for_prose() {
+    let table = define_table(&[("id", "string"), ("text", "string")]);
+    let result = read_rows(&table, create_input("id,text\na,\"b\nc, d\"\n", <_>::default()));
+    assert!(result.map_or(true, |rows| rows.len() == 2), "two rows became one");
+}

@@ -10,6 +10,9 @@ plan from decoding.
 **Fix.** Those payloads start with a byte that names their layout, so each release refuses the other's by name. The kinds themselves keep their
 numbers, because the digests of committed write IDs include them.
 
-**Cost.** Servers of `88436a9` must be stopped before new ones start.
+A tester of upgrades then found that the refusal was a final `invalid_request`, which fails a client for the length of a deployment. It is now
+`unavailable`, which clients and jobs retry. A layout for each kind of plan would not help beside `d45d1a47`: merges and loads have both changed.
+
+**Cost.** Servers of `88436a9` must be stopped before new ones start. A committer of `d45d1a47` still answers `invalid_request`.
 
 **Test.** `a_plan_of_another_release_is_not_decoded`.

@@ -166,8 +166,9 @@ impl Evaluator for PayloadEvaluator {
                 rebase::evaluate_lease(&payload[1..], transaction)?
             }
             _ => {
-                let message = "the committer runs a release that does not know this kind of write";
-                return Err(Error::new(ErrorCode::InvalidRequest, message));
+                let message = "the committer runs a release that does not know this kind of write; \
+                               send it again once all servers run one release";
+                return Err(Error::new(ErrorCode::Unavailable, message));
             }
         };
         if transaction.list_bulk_edits().next().is_some() {
@@ -213,6 +214,7 @@ mod tests {
             let payload = kind.encode_payload(&[1_u8; 8]);
             let error = PayloadEvaluator.evaluate(&payload, &mut transaction).await.unwrap_err();
             assert!(error.message.contains("release"), "{error}");
+            assert_eq!(error.code, ErrorCode::Unavailable);
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use zograph::load::{LoadMode, LoadOptions};
 use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
-use zograph_commit::{Counter, Evaluator, Node, Transaction, Write};
+use zograph_commit::{Counter, Evaluator, JobRequest, JobStart, Node, Transaction, Write};
 use zograph_graph::Schema;
 
 use crate::delayed_store::create_delayed_store;
@@ -409,6 +409,23 @@ async fn a_lease_delays_neither_a_first_lease_nor_the_fence_of_its_write_id() {
     let request = parse(json!({"write_id": "first", "cancel": true}));
     harness.database.get_write_status(request).await.unwrap();
     assert!(start.elapsed() < LEASE_DURATION / 2, "{:?}", start.elapsed());
+}
+
+/// The resend has the write ID of the job, and is refused with `write_in_progress`.
+#[tokio::test(start_paused = true)]
+async fn a_resend_does_not_end_the_lease_of_its_job() {
+    let (harness, _) = create_database().await;
+    let branch = harness.database.node().get_branch("main").unwrap();
+    let request = JobRequest { write_id: Some("job".to_owned()), ..JobRequest::new("update") };
+    let Ok(JobStart::Opened(job)) = branch.open_job(request).await else { panic!() };
+    let payload = format!("{LEASE_PREFIX}Item").into();
+    let write = Write { write_id: "job".to_owned(), payload, ..Write::default() };
+    branch.write(Write { job: Some(job.id()), ..write.clone() }).await.unwrap_err();
+    let error = zograph::Error::from(branch.write(write).await.unwrap_err());
+    assert_eq!(error.code, zograph::ErrorCode::WriteInProgress);
+    let start = Instant::now();
+    harness.commit("main", json!([upsert("Item", json!({"id": 1}))])).await;
+    assert!(start.elapsed() > LEASE_DURATION / 2, "the lease has ended");
 }
 
 #[tokio::test(start_paused = true)]

@@ -345,13 +345,20 @@ impl Worker<'_> {
             purged_version: plan.purged_version,
         };
         // A rewrite is idempotent, and repeating it is far cheaper than merging the unit again.
-        let mut result = self.job.publish_rewrite(rewrite.clone()).await;
-        for _ in 0..MAX_PUBLISH_RETRIES {
-            if result.as_ref().is_err_and(|error| error.code != ErrorCode::Conflict) {
-                sleep(CLAIM_RETRY_INTERVAL).await;
-                result = self.job.publish_rewrite(rewrite.clone()).await;
+        let mut retry_count = 0;
+        let result = loop {
+            match self.job.publish_rewrite(rewrite.clone()).await {
+                // A lease refuses a rewrite that drops tombstones for one attempt of its job.
+                Err(error) if error.code == ErrorCode::Throttled => {}
+                Err(error)
+                    if error.code != ErrorCode::Conflict && retry_count < MAX_PUBLISH_RETRIES =>
+                {
+                    retry_count += 1;
+                }
+                result => break result,
             }
-        }
+            sleep(CLAIM_RETRY_INTERVAL).await;
+        };
         result.inspect(|()| self.report.lock().unit_count += 1)
     }
 

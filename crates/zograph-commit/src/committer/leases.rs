@@ -45,10 +45,12 @@ struct Lease {
 pub(super) struct Leases(BTreeMap<Ticket, Lease>);
 
 impl Leases {
-    /// Returns the ticket of the lease of `write_id`, which the caller's request then has until it
-    /// calls [`Self::finish_use`].
-    pub(super) fn begin_use(&mut self, write_id: &str) -> Option<Ticket> {
-        let (ticket, lease) = self.0.iter_mut().find(|(_, lease)| lease.write_id == write_id)?;
+    /// Returns the ticket of the lease of `write`, which the caller's request then has until it
+    /// calls [`Self::finish_use`]. A client's resend has the write ID of a job, but not its lease.
+    pub(super) fn begin_use(&mut self, write: &Write) -> Option<Ticket> {
+        let (ticket, lease) = self.0.iter_mut().find(|(_, lease)| {
+            lease.write_id == write.write_id && lease.job.is_none_or(|job| write.job == Some(job))
+        })?;
         (!std::mem::replace(&mut lease.is_in_use, true)).then_some(*ticket)
     }
 

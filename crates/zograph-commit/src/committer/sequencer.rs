@@ -265,7 +265,7 @@ impl Sequencer {
     /// Gives a write the ticket of the lease of its write ID, and with it the reservation.
     fn inherit_lease(&mut self, queued: &mut QueuedRequest) {
         let Some(write) = queued.request.get_write() else { return };
-        if let Some(ticket) = self.leases.begin_use(&write.write_id) {
+        if let Some(ticket) = self.leases.begin_use(write) {
             self.release_reservation(std::mem::replace(&mut queued.ticket, ticket));
         }
     }

@@ -421,7 +421,7 @@ async fn a_resend_does_not_end_the_lease_of_its_job() {
     let payload = format!("{LEASE_PREFIX}Item").into();
     let write = Write { write_id: "job".to_owned(), payload, ..Write::default() };
     branch.write(Write { job: Some(job.id()), ..write.clone() }).await.unwrap_err();
-    let error = zograph::Error::from(branch.write(write).await.unwrap_err());
+    let error = branch.write(write).await.unwrap_err();
     assert_eq!(error.code, zograph::ErrorCode::WriteInProgress);
     let start = Instant::now();
     harness.commit("main", json!([upsert("Item", json!({"id": 1}))])).await;

@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use zograph_commit::format::Head;
+use zograph_commit::maintenance::decode_head_of_any_format;
 
 use crate::support::{Outcome, create_command, run_command};
 
@@ -48,6 +49,13 @@ async fn a_cancelled_job_of_an_earlier_release_does_not_start_again() {
 async fn a_store_with_a_killed_committer_and_job_opens_whole_and_continues_its_backup() {
     let directory = copy_fixture("format-2-operations").await;
     let [store, backup] = ["store", "backup"].map(|name| directory.path().join(name));
+    let read_state = |name| {
+        let bytes = std::fs::read(store.join("heads").join(name)).unwrap();
+        decode_head_of_any_format(name, &bytes).unwrap().state
+    };
+    // Version 6, which the status below finds, is therefore only staged.
+    assert_eq!(read_state("main").version, 5);
+    assert_eq!(read_state("loading").control.jobs.len(), 1);
 
     let sizes = "MATCH (f:File) WHERE f.size > 1 RETURN f.path ORDER BY f.size";
     assert_eq!(query_rows(&backup, &[], sizes).await, json!([["b"], ["c"]]));

@@ -26,11 +26,13 @@ pub async fn check_storage(session: &Session) {
 }
 
 /// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
-/// apart from the member list, the witnesses of names and those that it has written itself.
+/// apart from the member list, one witness for each name and one for all deletions, and those that it has written itself.
 pub async fn check_collection(session: &Session) {
     let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
     sleep(EXPIRY_DELAY).await;
     let mut old_keys = cluster.store.list_keys();
+    let old_witnesses =
+        BTreeSet::from_iter(old_keys.iter().filter(|key| parse_witness(key).is_some()).cloned());
     old_keys.retain(|key| key != MEMBER_LIST_KEY && !key.starts_with("name-witnesses/"));
     let reachable_keys =
         match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
@@ -46,6 +48,20 @@ pub async fn check_collection(session: &Session) {
         simulator.report_violation(format!(
             "after a collection, {missing:?} are missing and {leaked:?} are unreachable"
         ));
+    }
+    let (witnesses, mut subjects) = (&old_witnesses & &keys, BTreeSet::new());
+    if !witnesses.iter().all(|key| subjects.insert(parse_witness(key))) {
+        simulator
+            .report_violation(format!("after a collection, some of {witnesses:?} are redundant"));
+    }
+}
+
+/// Returns what the witness at `key` stands for: the activation of one name, or all deactivations.
+fn parse_witness(key: &str) -> Option<&str> {
+    let path = key.strip_prefix("name-witnesses/")?;
+    match path.split_once('/')? {
+        ("active", _) => Some(path.rsplit_once('-')?.0),
+        (directory, _) => Some(directory),
     }
 }
 

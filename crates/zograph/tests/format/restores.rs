@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde_json::{Value as Json, from_value, json};
 use tokio::time::sleep;
-use zograph::{Database, ErrorCode, NodeOptions, PayloadEvaluator};
+use zograph::{Database, ErrorCode, NodeOptions, PayloadEvaluator, RoutedRead, TablesRequest};
 use zograph_commit::{Transport, TransportError};
 
 use crate::identity::{
@@ -341,6 +341,47 @@ async fn a_commit_that_is_not_in_the_store_of_its_sender_is_not_acknowledged() {
     let error = outcome.unwrap_err();
     assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
     assert_damaged(insert_row(&sender, "main", "late").await, &format_head_key("main"));
+}
+
+/// A process on a copy only reads, every 0.3 s, and the committer of the original commits in between.
+/// From `first_checked_index` on, a read must have the version of the copy or be damaged.
+async fn check_reads_on_copy(first_checked_index: usize) {
+    for is_forwarded in [false, true] {
+        let (store, ..) = create_copied_database().await;
+        let reader_store = SharedStore::create(2, &Objects::new()).await;
+        let [committer, reader] = connect_processes(&store, &reader_store);
+        insert_row(&committer, "main", "first").await.unwrap();
+        let receipt = insert_row(&committer, "main", "second").await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        reader_store.replace_objects(&store.copy_objects()).await;
+        let expected_outcomes = [Ok(receipt["version"].as_u64().unwrap()), Err(ErrorCode::Damaged)];
+        for index in 0..50 {
+            insert_row(&committer, "main", &format!("original-{index}")).await.unwrap();
+            let request = TablesRequest::default();
+            let response = match is_forwarded {
+                true => request.route_read(&reader).await,
+                false => reader.list_tables(request).await,
+            };
+            let outcome = response.map(|response| response.version).map_err(|error| error.code);
+            assert!(
+                index < first_checked_index || expected_outcomes.contains(&outcome),
+                "read {index} has a version of the original: {outcome:?}; forwarded: {is_forwarded}"
+            );
+            sleep(Duration::from_millis(300)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_on_a_copy_stops_reading_from_the_committer_of_the_original() {
+    check_reads_on_copy(40).await;
+}
+
+/// A known issue: a read is checked only against a later head of the reader's store, not an earlier one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has a version of the original")]
+async fn a_commit_that_is_not_in_the_store_of_a_reader_is_not_read() {
+    check_reads_on_copy(0).await;
 }
 
 #[tokio::test(start_paused = true)]

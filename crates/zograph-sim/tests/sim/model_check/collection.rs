@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use stateright::{Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::{find_violated_property, verify_model};
+use super::verify_model;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Safeguard {
@@ -374,13 +374,24 @@ fn each_collection_safeguard_is_necessary() {
         (Safeguard::SharedFileFence, SHARED),
         (Safeguard::SharedFileRoot, SHARED),
     ] {
-        let fork_count = usize::from(expected == SHARED);
-        let model = CollectionModel {
-            adopter_count: 1,
-            fork_count,
-            collector_count: 1,
-            omitted: Some(safeguard),
-        };
-        assert_eq!(find_violated_property(model), Some(expected), "without {safeguard:?}");
+        // The adopter is a merge and then a fork. Only a fork has a shared file, and the fence of that
+        // file refuses every pin that `PinBound` refuses.
+        for fork_count in
+            usize::from(expected == SHARED)..=usize::from(safeguard != Safeguard::PinBound)
+        {
+            let model = CollectionModel {
+                adopter_count: 1,
+                fork_count,
+                collector_count: 1,
+                omitted: Some(safeguard),
+            };
+            let condition = HasDiscoveries::AllOf([expected].into());
+            let checker = model.checker().finish_when(condition).spawn_bfs().join();
+            assert!(
+                checker.discovery(expected).is_some(),
+                "{:?} satisfies {expected:?}",
+                checker.model()
+            );
+        }
     }
 }

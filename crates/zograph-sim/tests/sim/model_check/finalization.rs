@@ -3,7 +3,7 @@
 //! A finalization is one swap with no committer, so the setter of the retention has no job to cancel.
 //! It finds the swap by the entry in the catalog, whose sequence the head has yet to reach.
 
-use stateright::{Model, Property};
+use stateright::{Checker, Model, Property};
 
 use super::{find_violated_property, verify_model};
 
@@ -195,4 +195,8 @@ fn each_safeguard_of_finalization_is_necessary() {
         let model = FinalizationModel { omitted: Some(safeguard) };
         assert_eq!(find_violated_property(model), Some(expected), "without {safeguard:?}");
     }
+    // The shortest violation without `SameHead` is that of the retention, so this search is exhaustive.
+    let checker =
+        FinalizationModel { omitted: Some(Safeguard::SameHead) }.checker().spawn_bfs().join();
+    checker.assert_any_discovery(PIN);
 }

@@ -155,6 +155,19 @@ async fn killed_backup_does_not_free_a_name_that_was_given_up_in_its_destination
     assert_name_stays_unused(&copy, &rows).await;
 }
 
+/// A known issue: the catalog of names is a tree of `main`, whose committer enters every new branch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the fork needs `main`")]
+async fn a_fork_of_a_fork_is_created_while_the_log_of_main_is_damaged() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("release", "main").await;
+    cluster.advance_time(std::time::Duration::ZERO).await;
+    let prefix = writer.get_branch("main").name().format_intent_prefix();
+    cluster.objects.delete(&Vec::from_iter(cluster.list_keys(&prefix))).await.unwrap();
+    let request = parse(json!({"branch": "fix", "source": "release"}));
+    cluster.start_process().database.create_branch(request).await.expect("the fork needs `main`");
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "given up")]
 async fn name_given_up_between_two_killed_backups_stays_free_in_the_previous_backup() {

@@ -11,8 +11,10 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
-use zograph_store::{ETag, Store, StoreError, Task, compute_backoff, decode_object, encode_object};
+use tokio::time::{Instant, sleep, timeout};
+use zograph_store::{
+    ETag, Store, StoreError, SwapOutcome, Task, compute_backoff, decode_object, encode_object,
+};
 
 use crate::{Error, ErrorCode, Result};
 
@@ -35,6 +37,7 @@ const MIN_RANGE_LENGTH: u64 = 1 << 14;
 const MAX_RANGE_LENGTH: u64 = 1 << 22;
 
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_SWAP_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -202,7 +205,15 @@ async fn update_counter(
         if updated == counter {
             return Ok(counter..counter);
         }
-        let outcome = store.swap(key, encode_object(&updated), etag.as_ref()).await;
+        // Every write that needs a key waits for this reply. The timeout grows with the time that the
+        // reservation has taken, so it ends on a slow store too.
+        let elapsed = UPDATE_TIMEOUT.saturating_sub(deadline.duration_since(Instant::now()));
+        let swap_timeout = MIN_SWAP_TIMEOUT.max(store.get_median_put_latency() * 4).max(elapsed);
+        let swap = timeout(swap_timeout, store.swap(key, encode_object(&updated), etag.as_ref()));
+        let outcome = swap.await.unwrap_or_else(|_| {
+            let message = format!("a swap of {key} got no reply within {swap_timeout:?}");
+            SwapOutcome::Unknown(StoreError::unavailable(message))
+        });
         let error = match outcome.check_definite() {
             Ok(true) => return Ok(counter..updated),
             Ok(false) => create_contention_error(key),
@@ -219,9 +230,76 @@ async fn update_counter(
 
 #[cfg(test)]
 mod tests {
-    use zograph_store::Runtime;
+    use bytes::Bytes;
+    use zograph_store::{Backend, ListPage, MemoryBackend, Object, Runtime};
 
     use super::*;
+
+    type StoreResult<T> = Result<T, StoreError>;
+
+    /// Applies each swap at once, and delays its reply by `get_delay` of the number of earlier swaps.
+    struct DelayingBackend {
+        objects: MemoryBackend,
+        swap_count: Mutex<u32>,
+        get_delay: fn(u32) -> Duration,
+    }
+
+    #[async_trait::async_trait]
+    impl Backend for DelayingBackend {
+        async fn get(&self, key: &str) -> StoreResult<Object> {
+            self.objects.get(key).await
+        }
+
+        async fn get_range(&self, key: &str, range: Range<u64>) -> StoreResult<Bytes> {
+            self.objects.get_range(key, range).await
+        }
+
+        async fn put(&self, key: &str, bytes: Bytes) -> StoreResult<()> {
+            self.objects.put(key, bytes).await
+        }
+
+        async fn put_if(&self, key: &str, bytes: Bytes, expected: Option<&ETag>) -> SwapOutcome {
+            let outcome = self.objects.put_if(key, bytes, expected).await;
+            let delay = (self.get_delay)(*self.swap_count.lock());
+            *self.swap_count.lock() += 1;
+            sleep(delay).await;
+            outcome
+        }
+
+        async fn list_page(
+            &self,
+            prefix: &str,
+            after: Option<&str>,
+            limit: usize,
+        ) -> StoreResult<ListPage> {
+            self.objects.list_page(prefix, after, limit).await
+        }
+
+        async fn delete(&self, keys: &[String]) -> StoreResult<()> {
+            self.objects.delete(keys).await
+        }
+    }
+
+    async fn measure_reservation(get_delay: fn(u32) -> Duration) -> Duration {
+        let (objects, swap_count) = (MemoryBackend::new(|| 0), Mutex::new(0));
+        let backend = Arc::new(DelayingBackend { objects, swap_count, get_delay });
+        let (store, start) = (Store::new(backend, Runtime::seeded(1)), Instant::now());
+        KeyGenerator::new(store).generate_keys(1).await.unwrap();
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lost_reply_of_either_counter_delays_keys_by_under_a_second() {
+        const LOST: Duration = Duration::from_secs(3600);
+        let delays: [fn(u32) -> Duration; 2] =
+            [|index| LOST * u32::from(index == 0), |index| LOST * u32::from(index == 1)];
+        for get_delay in delays {
+            let duration = measure_reservation(get_delay).await;
+            assert!(duration < Duration::from_secs(1), "{duration:?}");
+        }
+        // A store that is slow for every swap still grants a range.
+        measure_reservation(|_| Duration::from_secs(2)).await;
+    }
 
     #[tokio::test(start_paused = true)]
     async fn exhausted_counter_fails_until_it_is_deleted() {

@@ -1,9 +1,11 @@
 //! Keeps the entry of a name in the catalog active while its log can grow.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tokio::time::timeout;
 use zograph_store::boxed_future;
 
 use super::HeadTracker;
@@ -11,6 +13,9 @@ use crate::Result;
 use crate::format::{Epoch, Head, NameEntry, NameState, decode_row};
 use crate::name_witness::{Witness, has_activation_witness};
 use crate::operations::Deactivation;
+
+/// An epoch waits at least this long for the listing of its witness before it also asks `main`.
+const MIN_LISTING_DELAY: Duration = Duration::from_millis(500);
 
 impl HeadTracker {
     /// Returns once listings and backups have the name. `epoch` must publish no record before.
@@ -32,17 +37,32 @@ impl HeadTracker {
         if is_activated() {
             return Ok(());
         }
-        let has_witness = is_live
-            && has_activation_witness(self.scope.store(), self.scope.name()).await.unwrap_or(false);
-        if !has_witness
-            && let Some(inactive_sequence) = self.activate_entry(epoch.sequence).await?
+        let (store, name) = (self.scope.store(), self.scope.name());
+        let mut has_witness =
+            pin!(async { is_live && has_activation_witness(store, name).await.unwrap_or(false) });
+        let delay = MIN_LISTING_DELAY.max(self.scope.estimate_put_latency() * 4);
+        match timeout(delay, &mut has_witness).await {
+            Ok(true) => {}
+            Ok(false) => self.activate_for_epoch(epoch).await?,
+            // Either suffices, and the activation needs no listing.
+            Err(_) => tokio::select! {
+                biased;
+                true = has_witness => {}
+                result = self.activate_for_epoch(epoch) => result?,
+            },
+        }
+        self.activated_sequence.fetch_max(epoch.sequence, Relaxed);
+        Ok(())
+    }
+
+    async fn activate_for_epoch(self: &Arc<Self>, epoch: Epoch) -> Result<()> {
+        if let Some(inactive_sequence) = self.activate_entry(epoch.sequence).await?
             && let Some(stored) = self.read_head().await?
             // Otherwise `epoch` has ended, and the entry describes a later deletion.
             && (stored.head.sequence < inactive_sequence || stored.head.is_held_by(epoch))
         {
             self.activate_entry(NameEntry::RESTORED_SEQUENCE).await?;
         }
-        self.activated_sequence.fetch_max(epoch.sequence, Relaxed);
         Ok(())
     }
 

@@ -106,6 +106,17 @@ async fn a_collection_deactivates_a_deleted_name_whose_committer_was_killed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn failing_listings_of_witnesses_delay_the_first_commit_of_a_fork_by_little() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("idle", "main").await;
+    cluster.advance_time(Duration::ZERO).await;
+    let (process, start) = (cluster.start_process(), tokio::time::Instant::now());
+    process.fail_reads(Some("name-witnesses/"));
+    process.commit("idle", json!([upsert_file("a", 1)])).await;
+    assert!(start.elapsed() < Duration::from_secs(2), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_archived_name_keeps_its_versions_and_write_ids_also_in_backups() {
     let (cluster, writer) = Cluster::create(1).await;
     let [incremental, full] = [(); 2].map(|()| cluster.create_empty_store());

@@ -76,7 +76,7 @@ impl Branch {
         if !self.get_known_head()?.is_some_and(|stored| stored.head.had_earlier_format) {
             return Ok(Vec::new());
         }
-        self.retry_read(|| async {
+        let listing = self.retry_read(|| async {
             let (stored, snapshot) = self.read_state().await?;
             let (state, bounds) = ((&*stored, &snapshot), snapshot.get_control().bounds);
             let start = (bounds.min_version, bounds.min_position);
@@ -96,8 +96,12 @@ impl Branch {
                 hashes.extend(self.find_logged_hash(&range, position, &key).await?);
             }
             Ok(hashes)
-        })
-        .await
+        });
+        match listing.await {
+            // A job needs none of that history, so its damage must not refuse every job.
+            Err(Error { code: ErrorCode::Damaged, .. }) => Ok(Vec::new()),
+            hashes => hashes,
+        }
     }
 
     /// Whether `range` has a record at `position`, in an intent of an earlier format.

@@ -325,6 +325,19 @@ async fn a_job_that_format_2_has_ended_does_not_start_again_once_it_is_cancelled
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_opens_although_the_retained_log_of_format_2_is_lost() {
+    let objects = read_directory("format-2-undone-changes/store");
+    let store = SharedStore::create(1, &objects).await;
+    Database::upgrade_store(store.connect()).await.unwrap();
+    let branch = store.start_process().node().get_branch("main").unwrap();
+    branch.checkpoint().await.unwrap();
+    let keys = objects.into_keys().filter(|key| key.starts_with("intents/")).collect();
+    store.connect().delete(keys).await.unwrap();
+    let request = JobRequest { write_id: Some("load".to_owned()), ..JobRequest::new("load") };
+    assert!(branch.open_job(request).await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_head_that_is_put_back_after_the_catalog_was_filled_is_listed() {
     let mut objects = read_directory("format-2-branches/store");
     let whole = SharedStore::create(1, &objects).await;

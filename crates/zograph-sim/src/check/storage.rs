@@ -7,6 +7,9 @@ use tokio::time::sleep;
 use zograph::maintenance::{CollectRequest, VerifyRequest};
 use zograph::{Database, ErrorCode, Result};
 use zograph_cluster::MEMBER_LIST_KEY;
+use zograph_commit::BranchName;
+use zograph_commit::format::NameEntry;
+use zograph_commit::maintenance::NameSelection;
 
 use crate::workload::Session;
 
@@ -26,17 +29,17 @@ pub async fn check_storage(session: &Session) {
 }
 
 /// Waits out the retention, and requires that one collection leaves exactly the reachable objects,
-/// apart from the member list, one witness for each name and one for all deletions, and those that it has written itself.
+/// apart from the member list, the witnesses that are not redundant, and the objects that it has written itself.
 pub async fn check_collection(session: &Session) {
     let (cluster, simulator) = (&session.cluster, &session.cluster.simulator);
     sleep(EXPIRY_DELAY).await;
     let mut old_keys = cluster.store.list_keys();
-    let old_witnesses =
-        BTreeSet::from_iter(old_keys.iter().filter(|key| parse_witness(key).is_some()).cloned());
-    old_keys.retain(|key| key != MEMBER_LIST_KEY && !key.starts_with("name-witnesses/"));
-    let reachable_keys =
+    old_keys.remove(MEMBER_LIST_KEY);
+    let (old_witnesses, old_keys): (BTreeSet<_>, BTreeSet<_>) =
+        old_keys.into_iter().partition(|key| key.starts_with("name-witnesses/"));
+    let (reachable_keys, old_entries) =
         match cluster.start_batch_process().call(collect_and_list_reachable_keys).await {
-            Ok(Ok(keys)) => keys,
+            Ok(Ok(result)) => result,
             outcome => {
                 return simulator
                     .report_violation(format!("the last collection gives {outcome:?}"));
@@ -49,23 +52,31 @@ pub async fn check_collection(session: &Session) {
             "after a collection, {missing:?} are missing and {leaked:?} are unreachable"
         ));
     }
-    let (witnesses, mut subjects) = (&old_witnesses & &keys, BTreeSet::new());
-    if !witnesses.iter().all(|key| subjects.insert(parse_witness(key))) {
+    let witnesses = &old_witnesses & &keys;
+    let deactivation_count = witnesses.iter().filter(|key| key.contains("/inactive/")).count();
+    if deactivation_count > 1 || witnesses.iter().any(|key| is_superseded(key, &old_entries)) {
         simulator
             .report_violation(format!("after a collection, some of {witnesses:?} are redundant"));
     }
 }
 
-/// Returns what the witness at `key` stands for: the activation of one name, or all deactivations.
-fn parse_witness(key: &str) -> Option<&str> {
-    let path = key.strip_prefix("name-witnesses/")?;
-    match path.split_once('/')? {
-        ("active", _) => Some(path.rsplit_once('-')?.0),
-        (directory, _) => Some(directory),
-    }
+/// Whether `key` is the witness of an activation that precedes the entry of its name. A later one stays,
+/// because its activation may have been lost.
+fn is_superseded(key: &str, entries: &[NameEntry]) -> bool {
+    let fields = key.strip_prefix("name-witnesses/active/").and_then(|it| it.rsplit_once('-'));
+    let Some((escaped_name, sequence)) = fields else { return false };
+    let key_suffix = format!("/{}", escaped_name.replace('.', "-"));
+    entries.iter().any(|entry| {
+        BranchName::new(&entry.name).is_ok_and(|name| name.head_key().ends_with(&key_suffix))
+            && u64::from_str_radix(sequence, 16).is_ok_and(|sequence| sequence < entry.sequence)
+    })
 }
 
-async fn collect_and_list_reachable_keys(database: Database) -> Result<BTreeSet<String>> {
+/// Returns the reachable keys, and the catalog of names from before the collection.
+async fn collect_and_list_reachable_keys(
+    database: Database,
+) -> Result<(BTreeSet<String>, Vec<NameEntry>)> {
+    let entries = database.node().read_catalog(NameSelection::ChangedAfter(0)).await?;
     let request = CollectRequest { all_branches: true, ..CollectRequest::default() };
     let job = loop {
         match database.start_collection(request.clone()).await {
@@ -82,5 +93,5 @@ async fn collect_and_list_reachable_keys(database: Database) -> Result<BTreeSet<
                 .await?,
         );
     }
-    Ok(keys)
+    Ok((keys, entries.unwrap_or_default()))
 }

@@ -149,6 +149,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Returns a lister that accepts keys in any order, if `list_page` does not.
+    fn get_lenient_lister(&self) -> Option<&dyn UnorderedLister> {
+        self.get_unordered_lister()
+    }
+
     /// Deletes 1 to 1,000 keys, not atomically. A missing key is not an error.
     async fn delete(&self, keys: &[String]) -> Result<()>;
 

@@ -87,6 +87,11 @@ impl Store {
     }
 }
 
+/// Returns whether a check creates an object with `name` under its prefix.
+pub(crate) fn is_check_object(name: &str) -> bool {
+    ["access", "race-", "abandoned-", "attempt-"].iter().any(|prefix| name.starts_with(prefix))
+}
+
 /// Separates a defect of the store from an error that leaves the test undecided.
 fn extract_problem(result: Result<()>) -> Result<Option<String>> {
     match result {

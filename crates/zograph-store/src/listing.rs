@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::backend::MAX_KEYS_PER_REQUEST;
+use crate::backend::{MAX_KEYS_PER_REQUEST, UnorderedLister};
 use crate::boxed_future;
 use crate::key::check_prefix;
 use crate::namespace::restore_prefix;
@@ -89,8 +89,23 @@ impl Store {
     /// Streams the keys that start with `prefix` in no order, or returns `None` if the store lists
     /// in order. A page may be empty.
     pub fn scan_unordered(&self, prefix: &str) -> Option<BoxStream<'_, Result<Vec<ObjectInfo>>>> {
-        let Shared { backend, lists, .. } = &*self.shared;
-        let lister = backend.get_unordered_lister()?;
+        Some(self.scan_directory(self.shared.backend.get_unordered_lister()?, prefix))
+    }
+
+    /// Like [`Store::list`] for a directory, in any order, so it also works where a store sorts keys wrongly.
+    pub(crate) async fn list_in_any_order(&self, directory: &str) -> Result<Vec<ObjectInfo>> {
+        match self.shared.backend.get_lenient_lister() {
+            Some(lister) => self.scan_directory(lister, directory).try_concat().await,
+            None => self.list(directory).await,
+        }
+    }
+
+    fn scan_directory<'a>(
+        &'a self,
+        lister: &'a dyn UnorderedLister,
+        prefix: &str,
+    ) -> BoxStream<'a, Result<Vec<ObjectInfo>>> {
+        let lists = &self.shared.lists;
         let read_page = move |cursor: Option<(String, Option<String>)>| async move {
             let Some((prefix, token)) = cursor else { return Ok(None) };
             check_prefix(&prefix)?;
@@ -103,7 +118,7 @@ impl Store {
             restore_prefix(&mut objects, &stored_prefix, &prefix);
             Ok(Some((objects, token.map(|token| (prefix, Some(token))))))
         };
-        Some(stream::try_unfold(Some((prefix.to_owned(), None)), read_page).boxed())
+        stream::try_unfold(Some((prefix.to_owned(), None)), read_page).boxed()
     }
 }
 

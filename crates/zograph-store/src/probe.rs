@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 
 use crate::boxed_future;
+use crate::conformance::is_check_object;
 use crate::key::is_nonce;
 use crate::{ObjectInfo, Result, Store, StoreError};
 
@@ -140,12 +141,15 @@ impl Store {
     /// Lists the probe objects that no process can still be using at the store's time `now_ms`.
     #[boxed_future]
     pub async fn list_abandoned_probes(&self, now_ms: u64) -> Result<Vec<ObjectInfo>> {
-        let mut probes = self.list(PROBE_PREFIX).await?;
+        // An interrupted `check-store` leaves the keys with which it tests the order of listings.
+        let mut probes = self.list_in_any_order(PROBE_PREFIX).await?;
         probes.retain(|probe| {
-            // Any other object is not zograph's.
-            is_nonce(&probe.key[PROBE_PREFIX.len()..], 16)
-                && probe.size == PROBE_CONTENT.len() as u64
-                && probe.modified_ms + ABANDONED_AGE_MS < now_ms
+            let name = &probe.key[PROBE_PREFIX.len()..];
+            let is_own = match name.split_once('/') {
+                Some((nonce, name)) => is_nonce(nonce, 16) && is_check_object(name),
+                None => is_nonce(name, 16) && probe.size == PROBE_CONTENT.len() as u64,
+            };
+            is_own && probe.modified_ms + ABANDONED_AGE_MS < now_ms
         });
         Ok(probes)
     }

@@ -336,6 +336,10 @@ impl Backend for S3Backend {
         express::is_directory_bucket(&self.bucket).then_some(self)
     }
 
+    fn get_lenient_lister(&self) -> Option<&dyn UnorderedLister> {
+        Some(self)
+    }
+
     async fn list_page(
         &self,
         prefix: &str,

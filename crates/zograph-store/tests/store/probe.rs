@@ -41,6 +41,7 @@ async fn later_start_ups_delete_abandoned_probes() {
         async |key, content: &'static str| backend.put(key, content.into()).await.unwrap();
     let kept_keys = ["probes/00000000000000aa", "probes/00000000000000bb", "probes/foreign"];
     put_probe("probes/0000000000000000", "zograph probe").await;
+    put_probe("probes/0000000000000001/race-0", "left by check-store").await;
     put_probe(kept_keys[0], "foreign content").await;
     put_probe(kept_keys[2], "zograph probe").await;
     sleep(Duration::from_secs(7200)).await;

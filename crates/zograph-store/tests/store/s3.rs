@@ -203,6 +203,16 @@ async fn an_incomplete_listing_is_an_error() {
 }
 
 #[tokio::test]
+async fn the_objects_of_an_interrupted_check_are_found_in_a_listing_that_is_out_of_order() {
+    let keys =
+        ["a/c/d", "a-b"].map(|name| format!("db/probes/0000000000000001/attempt-0/list/{name}"));
+    // Hedges take responses too.
+    let server = MockServer::start(vec![format_listing(&[&keys[0], &keys[1]], ""); 100]).await;
+    let store = Store::new(Arc::new(server.create_backend()), Runtime::system());
+    assert_eq!(store.list_abandoned_probes(u64::MAX).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
 async fn a_listing_skips_empty_pages_and_foreign_keys() {
     let trailer = "<IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken>";
     let foreign_keys = [

@@ -221,17 +221,30 @@ impl Job {
 impl Transaction {
     /// Counts, up to `limit`, the jobs with a write ID that are open, or that a client may resend.
     pub async fn count_write_jobs(&self, limit: usize) -> Result<usize> {
-        let (mut range, mut job_count) = (KeyRange::with_prefix(&encode_write_id_key(&[])), 0);
+        let prefix = encode_write_id_key(&[]);
+        let (mut range, mut job_count) = (KeyRange::with_prefix(&prefix), 0);
         while job_count < limit {
             let rows = self.scan(SETTING_TREE, range.clone(), limit - job_count).await?;
             let Some((last_key, _)) = rows.last() else { break };
             range = range.after(last_key);
-            for (_, write_id) in &rows {
+            for (key, write_id) in &rows {
                 // The row of a failed job outlasts the commit or the fence of its write ID.
-                job_count += usize::from(!self.contains(WRITE_ID_TREE, write_id).await?);
+                let may_commit = !self.contains(WRITE_ID_TREE, write_id).await?
+                    && !self.is_backup_job(&key[prefix.len()..]).await?;
+                job_count += usize::from(may_commit);
             }
         }
         Ok(job_count)
+    }
+
+    /// A backup holds a write ID that it never commits, and every copy has its job.
+    async fn is_backup_job(&self, job_key: &[u8]) -> Result<bool> {
+        let mut jobs = self.snapshot().get_control().jobs.iter();
+        if let Some(job) = jobs.find(|job| job.id.encode_key() == job_key) {
+            return Ok(job.kind == BACKUP_JOB_KIND);
+        }
+        let status = self.get_row::<JobStatus>(JOB_TREE, job_key).await?;
+        Ok(status.is_some_and(|status| status.kind == BACKUP_JOB_KIND))
     }
 }
 

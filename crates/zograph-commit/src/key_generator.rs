@@ -54,25 +54,28 @@ struct ReservedKeys {
     /// The initial length of `unused`.
     range_length: u64,
     next_range: Option<Reservation>,
+    is_dry_run: bool,
 }
 
 impl KeyGenerator {
     /// Creates a generator, which makes no request until a key is needed.
     pub fn new(store: Store) -> Self {
-        let keys = ReservedKeys { store, unused: 0..0, range_length: 0, next_range: None };
+        let keys = ReservedKeys {
+            store,
+            unused: 0..0,
+            range_length: 0,
+            next_range: None,
+            is_dry_run: false,
+        };
         Self(Arc::new(Mutex::new(keys)))
     }
 
-    /// Creates a generator for an evaluation whose effects are discarded. It makes no request, and its
-    /// keys are above those of any reservation.
+    /// Creates a generator for an evaluation whose effects are discarded. It returns the keys that a
+    /// reservation would get, and writes nothing.
     pub(crate) fn for_dry_run(store: Store) -> Self {
-        let unused = KEY_LIMIT..2 * KEY_LIMIT;
-        Self(Arc::new(Mutex::new(ReservedKeys {
-            store,
-            unused,
-            range_length: 0,
-            next_range: None,
-        })))
+        let generator = Self::new(store);
+        generator.0.lock().is_dry_run = true;
+        generator
     }
 
     /// Returns whether the current range has a key left, so that the next one needs no wait.
@@ -118,7 +121,11 @@ impl ReservedKeys {
         self.next_range.get_or_insert_with(|| {
             let length = self.range_length.max(requested_count).saturating_mul(2);
             let length = length.clamp(MIN_RANGE_LENGTH, MAX_RANGE_LENGTH);
-            let reservation = reserve_range(self.store.clone(), self.unused.end, length);
+            let (store, min_key) = (self.store.clone(), self.unused.end);
+            let reservation = match self.is_dry_run {
+                true => preview_range(store, min_key, length).left_future(),
+                false => reserve_range(store, min_key, length).right_future(),
+            };
             self.store.runtime().spawn(reservation).shared()
         })
     }
@@ -127,6 +134,19 @@ impl ReservedKeys {
 fn convert_time_to_key(time_ms: u64) -> u64 {
     let key = time_ms.saturating_sub(CLOCK_ORIGIN_MS).saturating_mul(KEYS_PER_MILLISECOND);
     key.clamp(CLOCK_KEYS.start, CLOCK_KEYS.end)
+}
+
+/// Returns the range that [`reserve_range`] would, if no other process reserved one first.
+async fn preview_range(store: Store, min_key: u64, length: u64) -> Result<Range<u64>> {
+    let clock_key = convert_time_to_key(store.runtime().read_wall_clock_ms());
+    let start = read_max_counter(&store).await?.max(min_key).max(clock_key);
+    Ok(start..start.saturating_add(length))
+}
+
+async fn read_max_counter(store: &Store) -> Result<u64> {
+    let ((counter, _), (mirror, _)) =
+        futures::try_join!(read_counter(store, COUNTER_KEY), read_counter(store, MIRROR_KEY))?;
+    Ok(counter.max(mirror))
 }
 
 async fn reserve_range(store: Store, mut min_key: u64, length: u64) -> Result<Range<u64>> {
@@ -158,9 +178,8 @@ async fn reserve_range(store: Store, mut min_key: u64, length: u64) -> Result<Ra
 /// Raises the counters of `destination` to those of `source`. They then exceed the generated keys of
 /// every head of `source` that was read before this call.
 pub async fn copy_key_counter(source: &Store, destination: &Store) -> Result<()> {
-    let ((counter, _), (mirror, _)) =
-        futures::try_join!(read_counter(source, COUNTER_KEY), read_counter(source, MIRROR_KEY))?;
-    let (min_value, deadline) = (counter.max(mirror), Instant::now() + UPDATE_TIMEOUT);
+    let min_value = read_max_counter(source).await?;
+    let deadline = Instant::now() + UPDATE_TIMEOUT;
     if min_value > 0 {
         for key in [COUNTER_KEY, MIRROR_KEY] {
             update_counter(destination, key, deadline, |value| value.max(min_value)).await?;

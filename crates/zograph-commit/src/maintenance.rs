@@ -23,6 +23,7 @@ pub use crate::name::{HEADS, KeySpace, MARKERS, list_names};
 pub use crate::name_catalog::NameSelection;
 pub use crate::operations::{BACKUP_JOB_KIND, COPY_PHASE, PUBLICATION_PHASE};
 pub use crate::retired_names::{declare_unpublished_name, list_retired_names};
+pub use crate::tokens::list_token_records;
 
 use crate::format::legacy::HeadObject;
 use crate::format::{Head, StoredHead};

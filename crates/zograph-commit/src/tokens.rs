@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, stream};
 use prost::Message;
 use zograph_store::{
-    FORMAT_VERSION, Object, StoreError, Tagged, boxed_future, decode_object, decode_tagged,
-    encode_object, read_format_version,
+    FORMAT_VERSION, Object, ObjectInfo, Store, StoreError, Tagged, boxed_future, decode_object,
+    decode_tagged, encode_object, read_format_version,
 };
 
 use crate::identity::publication::{
@@ -73,6 +73,13 @@ impl Tagged for FirstPage {
     }
 }
 
+/// Lists the objects under `prefix` that are named by a hash. Any other is not zograph's.
+pub async fn list_token_records(store: &Store, prefix: &str) -> Result<Vec<ObjectInfo>> {
+    let mut objects = store.list(prefix).await?;
+    objects.retain(|object| blake3::Hash::from_hex(&object.key[prefix.len()..]).is_ok());
+    Ok(objects)
+}
+
 impl Node {
     /// Reads the pages of the audit log and the write IDs of token changes. Returns an error for each
     /// that is damaged, and for a page that `tokens`, the object `access/tokens`, reaches and that is lost.
@@ -82,8 +89,10 @@ impl Node {
         tokens: &'a Object,
     ) -> Result<Vec<Error>> {
         let store = self.store();
-        let (pages, writes) =
-            futures::try_join!(store.list(TOKEN_AUDIT_PREFIX), store.list(TOKEN_WRITE_PREFIX))?;
+        let (pages, writes) = futures::try_join!(
+            list_token_records(store, TOKEN_AUDIT_PREFIX),
+            list_token_records(store, TOKEN_WRITE_PREFIX)
+        )?;
         let read_link = |key: String| async move {
             let link = store.get(&key).await.and_then(|object| {
                 match key.starts_with(TOKEN_AUDIT_PREFIX) {

@@ -104,7 +104,9 @@ impl Branch {
             return Ok(final_status.or(Some(status)));
         }
         let status = JobStatus { state: JobState::from_timeout(), ..status };
-        self.end_unlogged_job(id, status).await.map(Some)
+        // One attempt, because a reader may be unable to write. The job then stays overdue.
+        _ = self.store().swap(&self.format_final_key(id), encode_object(&status), None).await;
+        Ok(self.read_final_status(id).await?.or(Some(status)))
     }
 
     /// Returns whether `id` is such a job. It is then no longer running.

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use zograph_commit::format::{CheckpointRef, StoredHead};
+use zograph_commit::maintenance::list_token_records;
 use zograph_commit::maintenance::publication::read_optional_object;
 use zograph_commit::maintenance::{
     UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key, list_names, list_retired_names,
@@ -197,7 +198,7 @@ impl Copier {
     /// destination lacks. Both precede their change, so this must follow the read of the tokens.
     pub(super) async fn copy_token_records(self: &Arc<Self>) -> Result<()> {
         let copy_prefix = async |prefix| {
-            let mut objects = self.source.store().list(prefix).await?;
+            let mut objects = list_token_records(self.source.store(), prefix).await?;
             if objects.is_empty() {
                 return Ok(());
             }

@@ -90,6 +90,9 @@ async fn each_change_of_the_tokens_is_logged_once() {
         entries.iter().rev().map(|it| json!([it["author"], it["action"], it["token"]["name"]]));
     assert_eq!((Vec::from_iter(rows), &last_page["is_truncated"]), (expected, &json!(false)));
 
+    for key in ["access/audit/readme.txt", "access/writes/readme.txt"] {
+        root.service.get_database().store().put_once(key, "foreign".into()).await.unwrap();
+    }
     let (node, store) = (root.service.get_database().node(), Store::in_memory(Runtime::seeded(2)));
     zograph_maintenance::back_up_database(node, store.clone(), Default::default()).await.unwrap();
     let service = Service::open(store, ServiceOptions::default()).await.unwrap();
@@ -97,7 +100,8 @@ async fn each_change_of_the_tokens_is_logged_once() {
     assert_eq!(copy.read_entries("/v1/tokens/audit?").await.0, entries);
 
     let store = root.service.get_database().store();
-    let pages = store.list("access/audit/").await.unwrap();
+    let mut pages = store.list("access/audit/").await.unwrap();
+    pages.retain(|page| !page.key.ends_with(".txt"));
     let list_problems =
         async || root.service.get_database().verify(Default::default()).await.unwrap().problems;
     assert_eq!(list_problems().await, [""; 0]);

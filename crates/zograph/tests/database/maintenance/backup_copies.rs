@@ -186,7 +186,11 @@ async fn verification_jobs_do_not_write_to_a_backup() {
     assert_error(cancelled.run_to_end().await, ErrorCode::Conflict, "cancelled");
     drop(dropped);
     sleep(Duration::from_secs(15)).await;
-    assert!(copy.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty());
+    let reader = destination.start_process();
+    reader.fail_all_puts();
+    for process in [&reader, &copy] {
+        assert!(process.database.list_jobs(Default::default()).await.unwrap().jobs.is_empty());
+    }
     try_backup(&source, &destination).await.unwrap();
 
     // The statuses outlast the promotion of the copy.
@@ -246,7 +250,8 @@ async fn a_refused_write_reserves_no_keys_in_a_backup() {
     let outcome = send_query(&copy, "CREATE (:Vote) CREATE (:File {path: 'a', size: 2})").await;
     assert_error(outcome, ErrorCode::Conflict, "");
     assert!(destination.list_keys("key-counter").is_empty(), "the copy has reserved keys");
-    send_query(&copy, "CREATE (:Vote)").await.unwrap();
+    // This overflows with a key of 2^53 or more.
+    send_query(&copy, "CREATE (v:Vote) RETURN v._id * 1024").await.unwrap();
     assert!(!destination.list_keys("key-counter").is_empty());
 }
 

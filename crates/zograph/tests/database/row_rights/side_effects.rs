@@ -106,6 +106,14 @@ async fn files_are_kept_out_of_an_import_only_with_rights_on_its_tables() {
     assert_error(delete(&files).await, ErrorCode::Forbidden, "rows of table");
     assert_eq!(main.resolve_write("large", false).await, Ok(None));
     delete(&files).await.unwrap();
+
+    // The job of a backup never counts, whether it is open or has failed.
+    let request = JobRequest { write_id: Some("copy".to_owned()), ..JobRequest::new("backup") };
+    drop(main.open_job(request).await.unwrap());
+    delete(&files).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert!(main.list_running_jobs().await.unwrap().is_empty());
+    delete(&files).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -84,7 +85,9 @@ impl Scheduler {
             // An unanswered request becomes an error only after the limit of the query.
             let cause = match tables.store().find_error_since(start) {
                 Some(error) if stall_duration > limits.timeout / 4 => error.to_string(),
-                _ if stall_duration > limits.timeout / 2 => {
+                _ if stall_duration > limits.timeout / 2
+                    && !self.has_waited_for_keys.load(Relaxed) =>
+                {
                     format!("the query waited for {} ms", stall_duration.as_millis())
                 }
                 _ => return Err(timeout_error),

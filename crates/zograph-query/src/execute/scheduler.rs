@@ -39,7 +39,7 @@ pub(crate) struct Scheduler {
     pub(super) queued_count: AtomicUsize,
     /// The time from which the time limit counts, if that is not the start of the query.
     timeout_start: Mutex<Option<Instant>>,
-    has_waited_for_keys: AtomicBool,
+    pub(super) has_waited_for_keys: AtomicBool,
 }
 
 impl Scheduler {

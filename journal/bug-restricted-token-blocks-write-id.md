@@ -5,22 +5,17 @@
   and the status of the second is `committed`. The refusal is explicit, and no row changes. Generated IDs cannot be guessed.
 - **Cause:** All writers of a branch share its write IDs.
 
-## Why no fix keeps the other promises
+## Options
 
-A status call has only a branch, an ID and a token. Let the restricted token commit under `X`, and let another token then ask the status of `X`. Two histories have that same request:
+None has been built. Each changes a promise, because an ID means one write for all tokens, and a token records no predecessor. If a second token asks the status of an ID
+that the restricted one has committed, it may be the same client after a rotation, which needs `committed`, or the loader, which needs `not_committed`.
 
-1. The client has rotated its token after a lost reply, as the manual advises. The answer must be `committed`, or the client writes again and the write takes effect twice.
-2. The caller is the loader, whose own request under `X` was lost. The answer must be `not_committed`, or its write is lost.
-
-The server cannot tell them apart, since tokens record no predecessor and a rotation may change the rights. So `X` must mean one write for all tokens,
-and the only way to keep it free is to refuse it to the restricted token.
-
-| Option | Why it was rejected |
+| Option | Cost |
 |---|---|
-| IDs for each token, or for each set of tables | History 1 commits twice |
-| A decision binds only writes within the token's tables | One ID has two commits, and the status of history 2 stays wrong |
-| A restricted token may use only generated IDs, or those with its name as a prefix | It refuses every documented program that chooses IDs under such a token, such as an indexer. After a rotation to another name, the status of an undecided ID is refused too |
-
-A reserved prefix for each token, as an option, would be safe, and is a feature for a later release.
+| IDs for each token | A resend under a rotated token commits twice |
+| One namespace for all restricted tokens | They still block each other. A rotation to or from an unrestricted token must look in both |
+| A fence or commit binds only writes within the token's tables | One ID can have two commits. The record of a fence needs the token's tables |
+| A restricted token may use only generated IDs, or those with a reserved prefix | It refuses programs that choose IDs under such a token |
+| A status call may state the write's digest, which the record of a commit has | It corrects only the status, and only for new clients |
 
 - **Test:** `token_cannot_block_the_write_id_of_another_client`, an expected failure.

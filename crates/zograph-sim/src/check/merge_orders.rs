@@ -3,12 +3,13 @@
 
 use super::merge::{AMBIGUOUS_NAME, Merged, list_keys};
 use super::model::State;
+use super::outcomes::ExpiryCheck;
 use super::tables::identity::{Renames, group_tables};
 use super::tables::{ColumnId, Key, Row, TableState, Tables};
 use super::timeline::Timelines;
 use crate::workload::Table;
 
-/// A side with more own merges than this may have too many runs of commits between them.
+/// The product reads the own commits of a side only up to this many merges, or runs between them.
 const MAX_MERGE_COUNT: usize = 64;
 
 /// Lists the orders in which `bases` are merged: all up to four bases, apart from a swap of the first two.
@@ -102,11 +103,10 @@ impl Timelines {
     }
 
     /// Returns whether the product may need own commits of the first of `sides`, and not have them.
-    pub(super) fn may_lack_commits(&self, sides: [&State; 2]) -> bool {
+    pub(super) fn may_lack_commits(&self, sides: [&State; 2], can_expire: ExpiryCheck<'_>) -> bool {
         let (merges, spans) = self.list_own_commits(sides);
-        merges.len() > 1
-            && !spans.is_empty()
-            && (self.has_retention || merges.len() > MAX_MERGE_COUNT)
+        merges.len() > 1 && spans.iter().any(|span| can_expire(span[0]))
+            || merges.len().min(spans.len()) > MAX_MERGE_COUNT
     }
 
     /// Makes `base` ambiguous where one of `sides` differed from it after it had merged `bases`.

@@ -19,6 +19,9 @@ use crate::workload::{Change, Statement};
 /// The next state of the branch, which is `None` after a deletion, or a refusal.
 pub(super) type Outcome = Result<Option<State>, ErrorCode>;
 
+/// Returns whether a version can have expired when the call ended.
+pub(super) type ExpiryCheck<'a> = &'a dyn Fn(&State) -> bool;
+
 /// The levels of bases of merge bases that the product reads.
 const MAX_BASE_DEPTH: usize = 8;
 
@@ -72,8 +75,10 @@ impl Timelines {
         branch: &'static str,
         version: u64,
         change: &Change,
+        can_expire: ExpiryCheck<'_>,
     ) -> Vec<Outcome> {
-        self.apply_change(branch, version + 1, change).unwrap_or_else(|code| vec![Err(code)])
+        self.apply_change(branch, version + 1, change, can_expire)
+            .unwrap_or_else(|code| vec![Err(code)])
     }
 
     fn apply_change(
@@ -81,6 +86,7 @@ impl Timelines {
         branch: &'static str,
         version: u64,
         change: &Change,
+        can_expire: ExpiryCheck<'_>,
     ) -> Result<Vec<Outcome>, ErrorCode> {
         let get_state = |branch, version| self.get_state(branch, version).ok_or(NotFound);
         let current = get_state(branch, version - 1);
@@ -136,17 +142,17 @@ impl Timelines {
             }
             Change::PartialMerge { source, version: source_version, on_conflict, group } => {
                 let (target, source) = ((branch, version - 1), (source, source_version));
-                return self.merge_groups(target, source, on_conflict, Some(group));
+                return self.merge_groups(target, source, on_conflict, Some(group), can_expire);
             }
             Change::Merge { source, version: source_version, on_conflict } => {
                 if !self.groups.is_empty() {
                     let (target, source) = ((branch, version - 1), (source, source_version));
-                    return self.merge_groups(target, source, on_conflict, None);
+                    return self.merge_groups(target, source, on_conflict, None, can_expire);
                 }
                 let (source, target) = (get_state(source, source_version)?, current?);
                 let renames = match_columns([&source.tables, &target.tables]).ok_or(Conflict)?;
                 let sides = Sides { source, target, renames, unifies_added: true };
-                return Ok(self.merge_branch(&sides, on_conflict));
+                return Ok(self.merge_branch(&sides, on_conflict, can_expire));
             }
         };
         Ok(vec![Ok(Some(state))])
@@ -156,6 +162,7 @@ impl Timelines {
         &self,
         sides @ Sides { source, target, renames, .. }: &Sides<'_>,
         on_conflict: OnConflict,
+        can_expire: ExpiryCheck<'_>,
     ) -> Vec<Outcome> {
         let common = intersect_ancestries(&source.ancestry, &target.ancestry);
         let bases = self.find_merge_bases(&common);
@@ -180,7 +187,9 @@ impl Timelines {
         // An unavailable base can cause a refusal, but never another result.
         let mut partial_bases = self.list_partial_bases(&common, MAX_BASE_DEPTH, sides);
         if let Some(mut base) = base.filter(|_| base_count > 1)
-            && [[*source, *target], [*target, *source]].iter().any(|it| self.may_lack_commits(*it))
+            && [[*source, *target], [*target, *source]]
+                .iter()
+                .any(|it| self.may_lack_commits(*it, can_expire))
         {
             let tables = Vec::from_iter(bases.iter().map(|it| it.tables.translate_base(renames)));
             let [source, target] = [source, target].map(|it| it.tables.translate_base(renames));

@@ -5,7 +5,7 @@ use zograph::ErrorCode::{self, Conflict, ConstraintViolation, NotFound, VersionE
 use zograph::branches::OnConflict;
 
 use super::model::{Ancestry, State, extend_ancestry};
-use super::outcomes::Outcome;
+use super::outcomes::{ExpiryCheck, Outcome};
 use super::tables::{Tables, identity::match_columns};
 use super::timeline::Timelines;
 use crate::workload::{Change, TableGroup};
@@ -43,6 +43,7 @@ impl Timelines {
         (source, source_version): (&'static str, u64),
         on_conflict: OnConflict,
         selection: Option<TableGroup>,
+        can_expire: ExpiryCheck<'_>,
     ) -> Result<Vec<Outcome>, ErrorCode> {
         let change = Change::Merge { source, version: source_version, on_conflict };
         let source = self.get_state(source, source_version).ok_or(NotFound)?;
@@ -53,7 +54,7 @@ impl Timelines {
         errors
             .extend(match_columns([&source.tables, &target.tables]).is_none().then_some(Conflict));
         for (&group, timelines) in &self.groups {
-            let outcomes = timelines.list_outcomes(branch, version, &change);
+            let outcomes = timelines.list_outcomes(branch, version, &change, can_expire);
             let codes = outcomes.iter().filter_map(|outcome| outcome.as_ref().err().copied());
             if selection.is_some_and(|selected| selected != group) {
                 errors.extend(codes.filter(|code| *code == VersionExpired));

@@ -3,6 +3,7 @@
 use zograph::Error;
 use zograph::ErrorCode::*;
 
+use super::model::State;
 use super::promises::{Checker, Verdict, require};
 use crate::workload::{Call, Change, Request, Statement};
 
@@ -72,7 +73,8 @@ impl Checker<'_> {
 
     fn can_refuse(&self, version: u64, change: &Change, error: &Error) -> bool {
         let code = error.code;
-        let outcomes = self.timelines.list_outcomes(self.branch, version, change);
+        let can_expire = |it: &State| self.has_retention_passed(it.incarnation.0, it.get_version());
+        let outcomes = self.timelines.list_outcomes(self.branch, version, change, &can_expire);
         let refusals = Vec::from_iter(outcomes.into_iter().filter_map(Result::err));
         match (change, code) {
             _ if refusals.contains(&code) => true,

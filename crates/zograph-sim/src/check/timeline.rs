@@ -23,17 +23,14 @@ pub(super) struct Timelines {
     commits: BTreeMap<(&'static str, String), Commit>,
     /// See [`WorkloadOptions`](crate::workload::WorkloadOptions).
     pub(super) has_released_bases: bool,
-    /// Whether versions can expire during the run.
-    pub(super) has_retention: bool,
     /// The states of each group of tables. Empty unless the run has partial merges.
     pub(super) groups: BTreeMap<TableGroup, Self>,
 }
 
 impl Timelines {
     pub(super) fn new(session: &Session) -> Self {
-        let (has_released_bases, has_retention) =
-            (session.options.has_released_bases, session.options.retention_s.is_some());
-        let create_empty = || Self { has_released_bases, has_retention, ..Self::default() };
+        let has_released_bases = session.options.has_released_bases;
+        let create_empty = || Self { has_released_bases, ..Self::default() };
         let groups =
             TableGroup::ALL.into_iter().filter(|_| session.has_action(Action::PartialMerge));
         Self { groups: groups.map(|group| (group, create_empty())).collect(), ..create_empty() }
@@ -130,7 +127,7 @@ impl Timelines {
         if let Some(earlier) = self.commits.insert((branch, write_id.clone()), commit) {
             return Err(format!("its write ID was committed as version {} too", earlier.version));
         }
-        let outcomes = self.list_outcomes(branch, previous_version, change);
+        let outcomes = self.list_outcomes(branch, previous_version, change, &|_| false);
         let refusals = Vec::from_iter(outcomes.iter().filter_map(|it| it.as_ref().err().copied()));
         let state = outcomes.into_iter().find_map(Result::ok);
         let state =

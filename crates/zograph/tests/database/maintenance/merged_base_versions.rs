@@ -179,3 +179,51 @@ async fn ordinary_changes_after_two_bases_merge_without_the_own_commits() {
         assert_eq!(sizes, json!([2, 3, 4]), "{history:?}");
     }
 }
+
+/// `left` is stacked on `draft` and merges `cleanup`. `right` merges a later version of `draft`. Only one
+/// base has made each change that `left` then changes again or undoes.
+#[tokio::test(start_paused = true)]
+async fn stacked_branch_merges_without_the_own_commits_of_its_target() {
+    for history in HISTORIES {
+        let (cluster, process) = create_branches().await;
+        let script = "CREATE (:Note {id: 2}), (:Note {id: 3}); ALTER TABLE Note ADD rank INT64;
+            CREATE NODE TABLE Draft(id INT64 PRIMARY KEY); MATCH (n:Note) SET n.size = 1";
+        run_script(&process, "draft", script).await;
+        for (branch, source) in [("left", "draft"), ("right", "cleanup")] {
+            process.delete_branch(branch).await;
+            run_script(&process, "cleanup", &format!("ALTER TABLE File ADD by_{branch} INT64"))
+                .await;
+            process.fork(branch, source).await;
+        }
+        run_script(&process, "draft", "CREATE (:File {path: 'later'})").await;
+        process.merge("right", "left", "fail").await.unwrap();
+        for source in ["draft", "main"] {
+            process.merge(source, "right", "fail").await.unwrap();
+        }
+        let script = "MATCH (n:Note {id: 1}) SET n.size = 0; MATCH (n:Note {id: 2}) DELETE n;
+            MATCH (n:Note {id: 3}) SET n.size = 3; ALTER TABLE Note DROP rank; DROP TABLE Draft";
+        run_script(&process, "left", script).await;
+        let process = extend_history(&cluster, process, history).await;
+        let request = json!({"from_branch": "left", "to_branch": "right", "merge_base": true});
+        let changes = process.diff(request).await;
+        assert!(changes.iter().all(|change| change["table"] == "File"), "{changes:?}");
+        process.merge("left", "right", "fail").await.unwrap();
+        let rows = process.dump("right", None).await.into_iter().filter(|it| it.0.0 == "Note");
+        let sizes = Json::from_iter(rows.map(|(_, row)| row["size"].clone()));
+        assert_eq!(sizes, json!([0, 3]), "{history:?}");
+    }
+}
+
+/// A known issue: the base `review` has merged a change together with its undoing, so it has not written the row.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the merge has undone the change")]
+async fn merge_of_two_bases_undoes_no_change_that_a_third_branch_has_reverted() {
+    let (cluster, process) = merge_reverted_change(ROW_CHANGES[0]).await;
+    process.fork("review", "main").await;
+    process.merge("draft", "review", "fail").await.unwrap();
+    merge_into_sides(&process, "review").await;
+    run_script(&process, "left", ROW_CHANGES[0]).await;
+    let process = extend_history(&cluster, process, History::TooManyMerges).await;
+    let result = process.merge("right", "left", "fail").await;
+    assert!(result.is_err(), "the merge has undone the change");
+}

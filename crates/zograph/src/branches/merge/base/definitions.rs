@@ -62,6 +62,17 @@ impl Field {
         Some(value.unwrap_or(FieldValue::Absent))
     }
 
+    /// Returns whether this is a table or column of `table` that only one commit has created.
+    fn has_single_creation(&self, table: &TableSchema) -> bool {
+        match self {
+            Self::Existence => table.identities.len() == 1,
+            Self::Column(id) => {
+                table.columns.iter().any(|it| it.id == *id && it.identities.len() == 1)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether this field of `table`, a part of a base with `drops`, is ambiguous already.
     fn is_ambiguous(&self, table: &TableSchema, drops: &BTreeSet<DroppedItem>) -> bool {
         match (self, self.get_value(Some(table))) {
@@ -249,8 +260,12 @@ impl VerifiedBase {
                 // Two names of one index are no conflict.
                 let is_index_name = matches!(field, Field::Index(_))
                     && ![&own, &other].contains(&&FieldValue::Absent);
+                // A base that lacks what another has added has never had it, unless it added its own.
+                let is_added_once = base != FieldValue::Absent
+                    && values.clone().all(|value| value == base || value == FieldValue::Absent)
+                    && tables[1..].iter().flatten().any(|table| field.has_single_creation(table));
                 let may_have_differed = match history {
-                    _ if is_index_name => false,
+                    _ if is_index_name || is_added_once => false,
                     _ if own != base => other == base && values.any(|value| value == own),
                     Some(history) => {
                         history.classify_last_write(database, side, tree, &key).await?
@@ -258,7 +273,8 @@ impl VerifiedBase {
                     }
                     None => true,
                 };
-                return Ok(if may_have_differed { Verdict::Unknown } else { Verdict::Equal });
+                let is_unknown = may_have_differed && self.has_several_writers(table, None).await?;
+                return Ok(if is_unknown { Verdict::Unknown } else { Verdict::Equal });
             }
         };
         let mut changes = ValueChanges::new(own != base);

@@ -93,6 +93,17 @@ impl OwnCommits {
         })
     }
 
+    /// Returns the commits of each of `states` that none of the others has.
+    pub(super) fn create_for_each(states: &[&State]) -> Vec<Self> {
+        let create = |index: usize| {
+            let others = states[..index].iter().chain(&states[index + 1..]);
+            let ordered = others.chain([&states[index]]).copied().cloned().collect();
+            let [own_commits, _] = Self::create_pair(&ordered, states.len() - 1);
+            own_commits
+        };
+        (0..states.len()).map(create).collect()
+    }
+
     /// Returns `None` if the identities `table` have different ancestors.
     #[boxed_future]
     pub(super) async fn find_history(&self, table: &[Identity]) -> Result<Option<Arc<History>>> {
@@ -199,8 +210,8 @@ impl History {
         self.has_resolved_conflict.get_or_try_init(find_conflict).await.copied()
     }
 
-    /// Classifies the last write of `key` in `tree` of `side`, whose own commits these are. It reads only
-    /// the version of the row and the log, which do not expire.
+    /// Classifies the last write of `key` in `tree` of `side`, whose own commits these are. It reads the
+    /// version of the row and the log, which do not expire, and the origin of an inherited row.
     #[boxed_future]
     pub(super) async fn classify_last_write(
         &self,
@@ -229,6 +240,16 @@ impl History {
             commit.source.as_ref() == Some(&range.incarnation.branch)
                 && commit.source_version.is_some_and(|version| versions.contains(&version))
         };
+        if commit.kind == CommitKind::CreateBranch
+            && self.ranges.iter().any(has_source)
+            && let Some(source) = &commit.source
+        {
+            let origin = database.open_state(source, commit.source_version).await.map(Some);
+            return match ignore_unavailable(origin)? {
+                Some(origin) => self.classify_last_write(database, &origin, tree, key).await,
+                None => Ok(LastWrite::Unknown),
+            };
+        }
         Ok(match commit.kind {
             CommitKind::Commit => LastWrite::Own,
             CommitKind::Merge | CommitKind::PartialMerge | CommitKind::CreateBranch

@@ -3,12 +3,12 @@
 //! A side that has also merged earlier versions of a base can have got another value than the merge
 //! of the bases has. A later change to the latter would then look like no change, and be undone. So
 //! a value is ambiguous if a side had another one before its own commits changed it. If those commits
-//! are unavailable, the value is unknown unless the side's present row rules that out.
+//! are unavailable, the value is unknown unless the rows of the bases or that of the side rule that out.
 
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use futures::future::try_join_all;
@@ -56,6 +56,8 @@ pub(super) struct MergeSides {
 pub(in crate::branches) struct VerifiedBase {
     pub(super) base: Base,
     pub(super) sides: Arc<MergeSides>,
+    /// The own commits of each merge base, once they are needed.
+    base_commits: OnceLock<Vec<OwnCommits>>,
     /// `None` if it is that of `base`.
     pub(super) schema: Option<Schema>,
     /// In addition to those of `base`.
@@ -143,8 +145,9 @@ impl Base {
             return Ok(self.clone());
         }
         let (base, sides) = (self.clone(), Arc::clone(sides));
-        let (schema, ambiguous_drops, unverified_tables) = Default::default();
-        let mut verified = VerifiedBase { base, sides, schema, ambiguous_drops, unverified_tables };
+        let (base_commits, schema, ambiguous_drops, unverified_tables) = Default::default();
+        let mut verified =
+            VerifiedBase { base, sides, base_commits, schema, ambiguous_drops, unverified_tables };
         verified.verify_definitions(ids, schemas).await?;
         Ok(Self::Verified(Arc::new(verified)))
     }
@@ -270,7 +273,9 @@ impl VerifiedBase {
             }
         }
         for (index, history) in unverified_sides {
-            if self.may_have_had_other_row(table, key, &value, index, history).await? {
+            if self.may_have_had_other_row(table, key, &value, index, history).await?
+                && self.has_several_writers(table, Some(key)).await?
+            {
                 return Ok(BaseValue::Unknown);
             }
         }
@@ -296,6 +301,33 @@ impl VerifiedBase {
         let value = self.base.compute_value(table.id, key, known).await?;
         let added_columns = &table.columns[merged_table.columns.len()..];
         mark_columns(table, key, value, &Vec::from_iter(added_columns.iter().map(|it| it.id)))
+    }
+
+    /// Returns whether the own commits of two bases may have written the row `key` of `table`, or without a
+    /// key the schema. Otherwise no base has undone a change that another has also made.
+    #[boxed_future]
+    pub(super) async fn has_several_writers(
+        &self,
+        table: &TableSchema,
+        key: Option<&[u8]>,
+    ) -> Result<bool> {
+        let (states, mut writer_count) = (self.base.list_states(), 0);
+        let base_commits = self.base_commits.get_or_init(|| OwnCommits::create_for_each(&states));
+        let (schema_tree, schema_key) = Schema::ROW_KEY;
+        for (index, commits) in base_commits.iter().enumerate() {
+            let state = states[index];
+            let (tree, key) = match key {
+                Some(_) if state.find_table(table.id).is_none() => continue,
+                Some(key) => (state.locate_rows(table.id).1, key),
+                None => (schema_tree, &schema_key[..]),
+            };
+            let last_write = match commits.find_history(&table.identities).await? {
+                Some(it) => it.classify_last_write(&self.sides.database, state, tree, key).await?,
+                None => LastWrite::Unknown,
+            };
+            writer_count += usize::from(last_write != LastWrite::Common);
+        }
+        Ok(writer_count > 1)
     }
 
     pub(super) async fn open_history(

@@ -15,7 +15,7 @@ for one text whose lines resemble rows. The first version judged each chunk, so 
 **What remains.** A file that is not valid without quoting is read as RFC 4180, even if it is a faulty unquoted one. So are quotes within one line,
 and a record in the form that an export writes.
 
-**Cost.** A valid file that is also valid without quoting needs `--quoting double`, [unless it is prose](bug-valid-csv-needs-quoting-option.md). Records with quotes are parsed twice until one is invalid without
+**Cost.** A valid file that is also valid without quoting [needs `--quoting double`](bug-valid-csv-needs-quoting-option.md). Records with quotes are parsed twice until one is invalid without
 them.
 
 **Test.** `no_delimiter_loses_the_rows_between_two_quotes`, `an_export_whose_text_resembles_rows_needs_no_option`.

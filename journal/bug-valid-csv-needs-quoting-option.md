@@ -1,21 +1,22 @@
-# A valid CSV file with an address of two lines was refused
+# A valid CSV file with an address of two lines is refused (partly open)
 
 **Found by** a model tester of the [fix for unquoted files](bug-unquoted-csv-loses-rows.md).
 
 **How it showed.** `Bob,"1 Main St` and `Springfield, IL"` needed `--quoting double`.
 
-**Cause.** In a table of text, every line with the right number of commas is a valid row, so prose counted as valid both ways.
+**Cause.** In a table of text, every line with the right number of commas is a valid row, so prose is valid both ways.
 
-**Fix.** Two more signs show that a record is quoted. A writer that does not quote ends all lines alike, so bare line feeds in a record that ends with
-CRLF are inside a field. And it does not put one space and a word after a delimiter only between two quotes, so such a record is prose, unless a typed
-column confirms its lines as rows.
+**Fix.** A writer that does not quote ends all lines alike. So a record that ends with CRLF, like the header, and has only bare line feeds in its
+quotes is read as quoted. Excel and Python's `csv` write that form.
 
-**Failed attempt.** The first version took any space for prose, and any bare line feed below a header with CRLF for quoting. A model tester lost the
-rows of indented source lines, and of a body with other line ends than its header.
+**Failed attempts.** A space after each delimiter in the quotes counted as a sign of prose. A model tester then lost the rows of indented source
+lines. With exactly one space and a word, the two rows `a,"b` and `c, d"` still became one, so the sign was removed. A bare line feed alone lost the
+rows of a body with other line ends than its header.
 
-**What remains.** A valid file with neither sign, such as one column with line breaks, has the bytes of an unquoted one, and needs the option. An
-unquoted file of text is misread if every later value between two quotes starts with one space and a word: it has the bytes of the address.
+**What remains.** With one kind of line ending, the address has the bytes of two unquoted rows. Loading either misreads the other, and a refusal that
+names the option is the lesser harm.
 
 **Cost.** None.
 
-**Test.** `prose_of_several_lines_needs_no_option`, `neither_indentation_nor_mixed_line_ends_show_quoting`.
+**Test.** `bare_line_feeds_in_a_record_that_ends_with_crlf_need_no_option`, `neither_indentation_nor_mixed_line_ends_show_quoting`.
+`an_address_of_two_lines_needs_no_option` is expected to fail.

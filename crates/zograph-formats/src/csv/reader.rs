@@ -257,12 +257,17 @@ impl Layout {
         let is_fully_quoted = fields.len() > 1
             && fields[0].is_quoted
             && fields.iter().all(|field| field.is_quoted || field.text.is_empty());
-        if record.split(terminator).any(|line| self.parse_without_quoting(line).is_err()) {
+        // A line of delimiters is refused because it may be a row, so it shows no quoting.
+        let has_only_delimiters = |line: &str| {
+            let line = line.trim_end_matches('\r');
+            !line.is_empty() && line.bytes().all(|byte| byte == self.dialect.delimiter)
+        };
+        let mut lines = record.split(terminator).filter(|line| !has_only_delimiters(line));
+        if lines.any(|line| self.parse_without_quoting(line).is_err()) {
             self.evidence.record_required_quoting();
         } else if record.contains(terminator)
             && !is_fully_quoted
             && !self.has_other_line_breaks(record)
-            && !self.is_prose(fields)
         {
             self.evidence.record_ambiguity(line_number, create_error);
         }
@@ -273,24 +278,6 @@ impl Layout {
     /// that does not quote ends all lines alike.
     fn has_other_line_breaks(&self, record: &str) -> bool {
         self.has_crlf_header && record.ends_with('\r') && !record.contains("\r\n")
-    }
-
-    /// Returns whether the lines of a record with several only resemble rows because of punctuation:
-    /// one space follows each delimiter in its quotes, and none those of the header or between its
-    /// fields, and no column has a type that could reject a line.
-    fn is_prose(&self, fields: &[Field<'_>]) -> bool {
-        let is_text = |&position: &usize| {
-            self.target.table.columns[position].column_type == ScalarType::String.into()
-        };
-        let delimiter = char::from(self.dialect.delimiter);
-        let starts_word = |text: &str| text.starts_with(char::is_alphanumeric);
-        let mut parts = fields.iter().flat_map(|field| field.text.split(delimiter).skip(1));
-        fields.len() > 1
-            && !self.dialect.trim
-            && !self.target.options.no_header
-            && fields.iter().all(|field| !field.text.starts_with(' '))
-            && self.positions.iter().flatten().all(is_text)
-            && parts.all(|part| part.strip_prefix(' ').is_some_and(starts_word))
     }
 
     /// Returns whether the first and last lines of `record` are valid rows if its quotes are text.

@@ -10,6 +10,9 @@ for it could deadlock.
 **Fix.** The readers wait instead of the threads. A large input opens only when the row groups of other files are decoded, and no more of those are
 read until it ends. A thread then never gets the bytes of that input.
 
+**Failed attempt.** A waiting Parquet file kept one of the open inputs' slots, so a pipe could not open, and its producer never ended the pipe with the
+window. A model tester showed that deadlock. Pipes now open before regular files (`test_parquet_files_do_not_keep_a_pipe_from_opening`).
+
 **What remains.** Text is still decoded beside a large input, because it may come from a pipe that must be drained. One record takes at most 32 times
 its length.
 

@@ -169,7 +169,10 @@ pub(super) async fn sort_inputs(
     let mut tables: BTreeMap<TableId, Arc<TableInput>> = BTreeMap::new();
     let digests = Arc::new(Mutex::default());
     let mut streams = Vec::new();
-    for (index, (table_name, input)) in inputs.into_iter().enumerate() {
+    // A Parquet file that waits for the zstd window of a pipe must not keep another pipe from opening.
+    let mut inputs = Vec::from_iter(inputs.into_iter().enumerate());
+    inputs.sort_by_cached_key(|(_, (_, input))| input.measure_file().is_some());
+    for (index, (table_name, input)) in inputs {
         let table = context.schema.get_table(&table_name)?;
         let table =
             tables.entry(table.id).or_insert_with(|| TableInput::new(context, table.clone(), mode));

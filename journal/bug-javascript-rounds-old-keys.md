@@ -11,9 +11,10 @@ JavaScript writes, and another generated key of the branch rounds to that intege
 request. Other clients, and integers that are near no key, are unaffected.
 
 **Failed attempt.** The first version read digits in every string, and scanned edges only if the first page had an old key. A model tester had a
-write ID refused, and changed the wrong edge behind 1,100 new ones.
+write ID refused, and changed the wrong edge behind 1,100 new ones. The second scanned the edges for any mention of `_id`, so a write of a time
+in nanoseconds took 15 s.
 
-**What remains.** Only the latest version and 256 integers of a request are examined.
+**What remains.** Only the latest version and 256 integers of a request are examined, and no edges behind 65,536 with new keys.
 A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys
 4611686018427388905 (A) and 4611686018427389000 (B). Such a client that has read A sends the same bytes as an exact client that has read B, so every
 rule affects both.
@@ -24,7 +25,7 @@ rule affects both.
 | Return such keys as strings | Every exact client gets another type for an `int64` column |
 | Give the rows new keys in the upgrade | Keys that clients and earlier versions have stored would name no row |
 
-**Cost.** Such a request reads up to 2,048 rows of each node table with generated keys. If it names `_id`, it also scans each such edge table. A JavaScript client that parses exactly must send its own `User-Agent` to name the one key in several hundred that
+**Cost.** Such a request reads up to 2,048 rows of each node table with generated keys. If it uses the `_id` of an edge as a number, it also scans each such edge table. A JavaScript client that parses exactly must send its own `User-Agent` to name the one key in several hundred that
 has the rounded form.
 
 **Test.** `javascript_client_cannot_name_another_row_with_a_rounded_key`. `key_of_release_2_survives_a_json_parser_that_uses_floats` is expected to

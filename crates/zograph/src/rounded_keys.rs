@@ -18,6 +18,8 @@ const MAX_ROUNDING_ERROR: i64 = 1_024;
 /// Only this many integers of a request are looked up.
 const MAX_INTEGER_COUNT: usize = 256;
 const PAGE_LENGTH: usize = 1_024;
+/// An edge table whose first rows, this many, have no key above 2^53 is not scanned further.
+const MAX_SMALL_KEY_COUNT: usize = 64 * PAGE_LENGTH;
 
 /// Returns `integer` as JavaScript writes it: the shortest digits of its float, padded with zeros.
 fn round_integer(integer: i64) -> Option<i64> {
@@ -49,7 +51,18 @@ fn visit_tokens<'a>(mut text: &'a [u8], quotes: &[u8], mut visit: impl FnMut(&'a
 #[derive(Default)]
 pub struct RoundedIntegers {
     integers: BTreeSet<i64>,
-    names_generated_key: bool,
+    /// Whether the request may compare a number with the generated key of an edge.
+    names_edge_key: bool,
+}
+
+/// Returns whether `tokens` have `_id` other than in `toString(n._id)` or before `toInteger`.
+fn uses_key_as_number(tokens: &[&[u8]]) -> bool {
+    let is_call = |index: usize, name: &str| {
+        tokens.get(index).is_some_and(|token| token.eq_ignore_ascii_case(name.as_bytes()))
+    };
+    (0..tokens.len()).filter(|&index| tokens[index] == GENERATED_KEY.as_bytes()).any(|index| {
+        !is_call(index.wrapping_sub(2), "toString") && !is_call(index + 1, "toInteger")
+    })
 }
 
 impl RoundedIntegers {
@@ -57,20 +70,26 @@ impl RoundedIntegers {
     /// has none, or has a number that shows that its writer is exact.
     pub fn find_integers(json: &[u8]) -> Option<Self> {
         let (mut found, mut is_exact, mut is_statement) = (Self::default(), false, false);
+        let (mut has_key_field, mut has_endpoint_field) = (false, false);
         visit_tokens(json, b"\"", |token| {
+            has_key_field |= token == b"\"_id\"";
+            has_endpoint_field |= token == b"\"from\"" || token == b"\"to\"";
             is_exact |= found.add_token(token);
             if is_statement && let Ok(statement) = serde_json::from_slice::<String>(token) {
-                visit_tokens(statement.as_bytes(), b"\"'", |token| _ = found.add_token(token));
+                let mut tokens = Vec::new();
+                visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
+                tokens.iter().for_each(|token| _ = found.add_token(token));
+                found.names_edge_key |= statement.contains('[') && uses_key_as_number(&tokens);
             }
             is_statement = token == b"\"query\"";
         });
+        found.names_edge_key |= has_key_field && has_endpoint_field;
         (!is_exact && !found.integers.is_empty()).then_some(found)
     }
 
     /// Returns whether `token` is a large integer that no rounding gives.
     fn add_token(&mut self, token: &[u8]) -> bool {
         let text = str::from_utf8(token).unwrap_or_default();
-        self.names_generated_key |= text.trim_matches('"') == GENERATED_KEY;
         let Some(integer) = text.parse().ok().filter(|it| *it > MAX_EXACT_INTEGER) else {
             return false;
         };
@@ -90,10 +109,12 @@ impl RoundedIntegers {
         range: KeyRange,
     ) -> Result<()> {
         let mut scanner = snapshot.scan(table.get_primary_tree(), range, ScanOptions::default());
+        let (mut row_count, mut has_large_key) = (0, false);
         loop {
             let rows = scanner.next_page(PAGE_LENGTH).await?;
             for row in &rows {
                 let key = table.decode_key(&row.key)?[position].as_i64().unwrap_or_default();
+                has_large_key |= key > MAX_EXACT_INTEGER;
                 let rounded = (key > MAX_EXACT_INTEGER).then(|| round_integer(key)).flatten();
                 let rounded = rounded.filter(|rounded| *rounded != key);
                 if let Some(integer) = rounded.filter(|it| self.integers.contains(it)) {
@@ -106,7 +127,8 @@ impl RoundedIntegers {
                     return Err(Error::new(ErrorCode::InvalidRequest, message));
                 }
             }
-            if rows.is_empty() {
+            row_count += rows.len();
+            if rows.is_empty() || row_count >= MAX_SMALL_KEY_COUNT && !has_large_key {
                 return Ok(());
             }
             tokio::task::yield_now().await;
@@ -118,7 +140,7 @@ impl RoundedIntegers {
             let Some(position) = table.find_generated_column() else { continue };
             if table.is_edge() {
                 // Edges sort by their endpoints, so finding a key takes a scan.
-                if self.names_generated_key {
+                if self.names_edge_key {
                     self.check_rows(&snapshot, (table, position), KeyRange::all()).await?;
                 }
                 continue;

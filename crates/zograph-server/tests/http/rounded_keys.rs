@@ -50,6 +50,9 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         ("(n:Note {line: 1}) WHERE $id <> ''", json!(format!("complete/{key}"))),
         (&format!("(n:Note {{line: 1}}) WHERE 'task {key}' <> ''"), Value::Null),
         ("(n:Note {_id: $id[0]})", json!([key, NODE_KEY])),
+        // Neither compares the number with the key of an edge, so the edges are not scanned.
+        ("(n:Note {line: 1}) WHERE n._id > $id", json!(edge_key)),
+        ("(n:Note {line: 1})-[e]->() WHERE toString(e._id) <> '' AND $id > 0", json!(edge_key)),
         // A time in nanoseconds, which is near no key.
         ("(n:Note {line: 1}) WHERE n._id > $id", json!(1_800_000_000_000_000_000_i64)),
     ] {

@@ -241,3 +241,10 @@ def test_keyword_directly_after_a_number_starts_a_write(client, number):
     client.commit([upsert_file("a", 0)])
     client.execute(f"MATCH (f:File) WHERE f.size < {number}SET f.size = 1")
     assert client.get_row("File", {"path": "a"})["size"] == 1
+
+
+def test_write_of_a_string_is_not_replayed_for_bytes_if_it_renames_the_column(client):
+    renaming = mutations.rename_column("File", "path", "name")
+    client.commit([upsert_file("eA=="), renaming], write_id="w")
+    with pytest.raises(zograph.WriteIdReusedError):
+        client.commit([upsert_file(b"x"), renaming], write_id="w")

@@ -26,17 +26,19 @@ class TableList(msgspec.Struct):
     tables: list[TableInfo]
 
 
-def _list_string_columns(tables: Sequence[TableInfo]) -> set[tuple[str, str]]:
-    """Returns the table and the lower-case name of each column that holds strings."""
+def _classify_columns(tables: Sequence[TableInfo]) -> dict[tuple[str, str], bool]:
+    """Maps the table and the lower-case name of each column to whether it holds strings."""
     columns = {
-        (table.name, column.name.lower())
+        (table.name, column.name.lower()): column.type in ("string", "list<string>")
         for table in tables
         for column in table.columns
-        if column.type in ("string", "list<string>")
     }
-    nodes = {it.name for it in tables if (it.name, (it.primary_key or "").lower()) in columns}
-    columns |= {(it.name, "from") for it in tables if it.from_table in nodes}
-    return columns | {(it.name, "to") for it in tables if it.to_table in nodes}
+    nodes = {it.name: columns[it.name, it.primary_key.lower()] for it in tables if it.primary_key}
+    for table in tables:
+        if table.from_table and table.to_table:
+            columns[table.name, "from"] = nodes[table.from_table]
+            columns[table.name, "to"] = nodes[table.to_table]
+    return columns
 
 
 def _list_typed_columns(typed_fields: Mapping[str, Any]) -> set[tuple[str, str]]:
@@ -100,9 +102,8 @@ class Write(Generic[T]):
         try:
             return await self._send_request(request)
         except errors.WriteIdReusedError:
-            columns = _list_typed_columns(typed).union(input_columns)
-            # In such a column, the committed write had a string, which this one has not.
-            if not columns or columns & await self._fetch_string_columns():
+            columns = _list_typed_columns(typed)
+            if not (columns or input_columns) or await self._has_strings(columns, input_columns):
                 raise
             for index, keys in enumerate(EARLIER_PLAIN_KEYS):
                 plain = remove_value_types(typed, keys)
@@ -113,16 +114,24 @@ class Write(Generic[T]):
                         return await self._send_request(request)
             raise
 
-    async def _fetch_string_columns(self) -> set[tuple[str, str]]:
-        """Returns those at the version of the committed ID, or none if it is no longer readable."""
+    async def _has_strings(
+        self, columns: Collection[tuple[str, str]], input_columns: Collection[tuple[str, str]]
+    ) -> bool:
+        """Returns whether the committed write may have had strings in these columns.
+
+        That is false if its version is no longer readable.
+        """
         fetch_json = self._session.fetch_json
         try:
             receipt = await fetch_json("GET", "/v1/writes", self.identity, Receipt)
             fields = {"branch": self.identity["branch"], "version": receipt.version}
             tables = (await fetch_json("GET", "/v1/tables", fields, TableList)).tables
         except errors.ZographError:
-            return set()
-        return _list_string_columns(tables)
+            return False
+        is_string = _classify_columns(tables)
+        # A commit may have renamed a missing column. A load has ignored it.
+        is_missing = any(it not in is_string and it[1] != "default" for it in columns)
+        return is_missing or any(map(is_string.get, [*columns, *input_columns]))
 
     async def _send_request(self, request: Request) -> T:
         async def run_attempt(attempts: Attempts) -> T:

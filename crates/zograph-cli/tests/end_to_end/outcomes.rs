@@ -307,6 +307,7 @@ async fn a_closed_stdout_changes_neither_the_effects_nor_the_exit_code() {
         (&["changes", "--after-version", "1", "--follow"], 141),
         (&["query", "RETURN 1", "--format", "jsonl"], 141),
         (&["query", "RETURN 1", "--format", "arrow"], 141),
+        (&["export", "--table", "Counter", "--format", "csv", "-"], 141),
         (&["token", "create", "agent"], 1),
     ] {
         assert_eq!(run_without_reader(arguments).await, exit_code, "{arguments:?}");

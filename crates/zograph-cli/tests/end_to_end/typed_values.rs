@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use zograph::ErrorCode;
 use zograph_cli::client::Client;
+use zograph_commit::json::PlainJson;
 
 use crate::support::{build_counter_table, run_command, start_cluster};
 
@@ -72,6 +73,9 @@ async fn the_private_key_of_the_json_library_is_kept_in_results_and_errors() {
     let parameter = format!("map={map}");
     let output = run(&["query", "RETURN $map", "-p", &parameter, "--json"], "").await.into_text();
     assert!(output.contains(map), "{output}");
+    let output = run(&["query", "RETURN $map AS x", "-p", &parameter, "--format=jsonl"], "").await;
+    let PlainJson(row) = serde_json::from_str(&output.into_text()).unwrap();
+    assert_eq!(row["x"].to_string(), map);
     let transaction = json!([{"query": write, "expected_rows": []}]).to_string();
     run(&["transaction", "--json"], &transaction).await.assert_failure(3, map);
 }

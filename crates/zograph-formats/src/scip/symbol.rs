@@ -120,10 +120,12 @@ fn escape_fields(mut symbol: Symbol) -> Symbol {
         *field = field.replace(' ', "  ");
     }
     for descriptor in &mut symbol.descriptors {
-        // Without backticks, a method without a name would read as a parameter.
-        let is_unnamed = descriptor.name.is_empty() && descriptor.suffix == Suffix::Method.into();
-        if is_unnamed || !descriptor.disambiguator.chars().all(is_identifier_character) {
+        if !descriptor.disambiguator.chars().all(is_identifier_character) {
             descriptor.disambiguator = format!("`{}`", descriptor.disambiguator.replace('`', "``"));
+        }
+        // A method without a name would read as a parameter, whose name never starts with a point.
+        if descriptor.name.is_empty() && descriptor.suffix == Suffix::Method.into() {
+            descriptor.disambiguator.insert(0, '.');
         }
     }
     symbol

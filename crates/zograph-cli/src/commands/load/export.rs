@@ -244,7 +244,15 @@ pub(super) async fn run_export(
         let [definition] = &definitions[..] else {
             return Err(reject_request("stdout takes exactly one --table".to_owned()));
         };
-        return export_table(&definition.table, Box::new(io::stdout())).await.map(drop);
+        // The exporter reports a failed write only as text, and a closed stdout has its own exit code.
+        let result = export_table(&definition.table, Box::new(io::stdout())).await;
+        let is_closed = |error: &anyhow::Error| error.to_string().contains("Broken pipe");
+        return match result {
+            Err(error) if is_closed(&error) => {
+                Err(io::Error::from(io::ErrorKind::BrokenPipe).into())
+            }
+            result => result.map(drop),
+        };
     }
 
     fs::create_dir_all(&directory)

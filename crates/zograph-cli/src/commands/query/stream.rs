@@ -1,6 +1,7 @@
 //! Prints a result of any size while it arrives. What is printed before a failure is never a
 //! complete document, and a table has no summary line.
 
+use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 
 use anyhow::Result;
@@ -99,13 +100,26 @@ async fn print_table(stream: &mut ResultStream<'_>, output: &mut impl Write) -> 
     Ok(writeln!(output, "({}, version {version})", format_row_count(row_count))?)
 }
 
+/// Returns the JSON text of each value in the batch `line`.
+fn split_values(line: &[u8]) -> Result<Vec<Vec<Cow<'_, str>>>> {
+    if let Ok(Batch::<Vec<Vec<&RawValue>>> { rows }) = serde_json::from_slice(line) {
+        return Ok(rows
+            .iter()
+            .map(|row| row.iter().map(|&it| it.get().into()).collect())
+            .collect());
+    }
+    // A `RawValue` cannot hold an object with the private key of `serde_json`.
+    let Batch::<Vec<Vec<PlainJson>>> { rows } = serde_json::from_slice(line)?;
+    Ok(rows.iter().map(|row| row.iter().map(|it| it.0.to_string().into()).collect()).collect())
+}
+
 async fn print_response(stream: &mut ResultStream<'_>, output: &mut impl Write) -> Result<()> {
     let Header { version, columns } = serde_json::from_slice(stream.get_header())?;
     write!(output, r#"{{"version":{version},"columns":{},"rows":["#, serde_json::json!(columns))?;
     let mut separator = "";
     while let Record::Batch(line) = stream.read_record().await? {
-        for row in serde_json::from_slice::<Batch<Vec<&RawValue>>>(&line)?.rows {
-            write!(output, "{}{}", std::mem::replace(&mut separator, ","), row.get())?;
+        for row in split_values(&line)? {
+            write!(output, "{}[{}]", std::mem::replace(&mut separator, ","), row.join(","))?;
         }
     }
     Ok(writeln!(output, "]}}")?)
@@ -118,10 +132,10 @@ async fn print_lines(stream: &mut ResultStream<'_>, output: &mut impl Write) -> 
     };
     let prefixes: Vec<_> = columns.into_iter().enumerate().map(format_prefix).collect();
     while let Record::Batch(line) = stream.read_record().await? {
-        for row in serde_json::from_slice::<Batch<Vec<Vec<&RawValue>>>>(&line)?.rows {
+        for row in split_values(&line)? {
             for (prefix, value) in prefixes.iter().zip(row) {
                 output.write_all(prefix.as_bytes())?;
-                output.write_all(value.get().as_bytes())?;
+                output.write_all(value.as_bytes())?;
             }
             output.write_all(b"}\n")?;
         }

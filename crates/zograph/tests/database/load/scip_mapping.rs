@@ -367,6 +367,7 @@ async fn distinct_symbols_and_files_have_distinct_keys() {
         ["s  t a b 1 f.", "s t a  b 1 f."],
         ["s a b 1 f(`x).g(y`).", "s a b 1 f(x).g(y)."],
         ["s a b 1 ``(x).", "s a b 1 (x)``."],
+        ["s a b 1 ``(é).", "s a b 1 (é)``."],
     ];
     let create_occurrence = |symbol: &&str| Occurrence {
         symbol: symbol.to_string(),
@@ -376,7 +377,7 @@ async fn distinct_symbols_and_files_have_distinct_keys() {
     let occurrences = symbols.iter().flatten().map(create_occurrence).collect();
     import_documents(&database, vec![create_document("a.py", occurrences)], false).await.unwrap();
     let query = "MATCH ()-[:References]->(s) RETURN count(DISTINCT s.id)";
-    assert_eq!(query_rows(&database, query).await, json!([[8]]));
+    assert_eq!(query_rows(&database, query).await, json!([[10]]));
 
     let documents = ["file:///shop/%FE", "file:///shop/%FF"].map(|it| create_document(it, vec![]));
     let result = import_with_prune(&database, encode_project("file:///shop", documents.into()));

@@ -95,7 +95,7 @@ async fn run_under_load<T>(
             let route = ReadRoute::default();
             cluster.get_main(1)?.forward_read(route, || Some("k0".into())).await;
         }
-        assert!(list_followers(cluster).await?.len() >= 2);
+        assert_eq!(list_followers(cluster).await?.len(), 2);
         scenario.await
     };
     tokio::select! {

@@ -130,14 +130,16 @@ async fn a_reader_whose_head_is_idle_and_old_does_not_load_a_busy_branch() -> Re
     let cluster = start_cluster(9).await?;
     let (node, reader) = (cluster.get_node(8), cluster.get_main(8)?);
     reader.get_snapshot(None).await?;
+    let load_count = node.get_statistics().get_count(Counter::StateLoads);
     let read = async {
         sleep(Duration::from_secs(3)).await;
         reader.forward_read(ReadRoute::default(), || Some("k0".into())).await.transpose()
     };
     let (commits, answer) = tokio::join!(run_increments(&cluster, 0..8, 200.0, 800, 1), read);
     commits?;
-    let is_follower = node.get_statistics().get_count(Counter::Appointments) > 0;
-    assert!(answer?.is_some() || is_follower);
+    assert!(answer?.is_some());
+    let counters = [Counter::StateLoads, Counter::Appointments];
+    assert_eq!(counters.map(|it| node.get_statistics().get_count(it)), [load_count, 0]);
     Ok(())
 }
 
@@ -211,15 +213,18 @@ async fn reads_recover_from_a_congested_network_although_each_sender_has_few_rea
     let congest_network = async {
         sleep(Duration::from_secs(3)).await;
         cluster.limit_call_rate(2000);
+        let start_count = cluster.sum_counter(Counter::ForwardedReads);
         sleep(Duration::from_secs(4)).await;
         cluster.limit_call_rate(1_000_000);
+        (cluster.sum_counter(Counter::ForwardedReads) - start_count) / 4
     };
-    let (commits, answer_counts, ()) = tokio::join!(
+    let (commits, answer_counts, congested_answers_per_s) = tokio::join!(
         run_increments(&cluster, 0..SERVER_COUNT, 50.0, 1100, 100),
         offer_steady_reads(&cluster, SERVER_COUNT, 4000, 22),
         congest_network,
     );
     commits?;
+    assert!(congested_answers_per_s < 2600, "{congested_answers_per_s}");
     assert_eq!(answer_counts.last(), Some(&4000), "{answer_counts:?}");
     Ok(())
 }

@@ -137,8 +137,9 @@ impl Cluster {
         if peer.try_begin_probe() {
             let peer = peer.clone();
             self.spawn_task(|cluster| async move {
+                let start = Instant::now();
                 cluster.probe_peer(&peer).await;
-                peer.end_probe();
+                peer.end_probe((start.elapsed() < CALL_TIMEOUT / 2).then_some(start));
             });
         }
     }
@@ -192,7 +193,9 @@ impl Cluster {
         let view = self.get_view();
         let mut changes = BTreeSet::new();
         for peer in view.peers.values().filter(|peer| !peer.is_responsive()) {
-            self.start_probe(peer);
+            if peer.is_probe_due() {
+                self.start_probe(peer);
+            }
             if peer.get_failure_duration() >= Some(CALL_TIMEOUT) {
                 changes.insert(Change::ReportFailure(peer.member().clone()));
             }

@@ -7,6 +7,10 @@ use tokio::time::Instant;
 
 use crate::Member;
 
+/// The bounds of the time until the next probe of a peer that has refused one.
+const MIN_PROBE_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(8);
+
 /// A member as this process sees it. It may be this process itself.
 pub struct Peer {
     member: Member,
@@ -19,6 +23,8 @@ struct Health {
     /// The first failure since the last response.
     failed_at: Option<Instant>,
     is_probed: bool,
+    /// The start of the last probe, if that has not waited for a timeout.
+    quick_probe_start: Option<Instant>,
 }
 
 impl Peer {
@@ -65,7 +71,19 @@ impl Peer {
         !std::mem::replace(&mut self.health.lock().is_probed, true)
     }
 
-    pub(crate) fn end_probe(&self) {
-        self.health.lock().is_probed = false;
+    /// `quick_probe_start` is `None` for a probe that has timed out, and so has spaced itself.
+    pub(crate) fn end_probe(&self, quick_probe_start: Option<Instant>) {
+        let mut health = self.health.lock();
+        (health.is_probed, health.quick_probe_start) = (false, quick_probe_start);
+    }
+
+    /// Whether the peer is unresponsive and its backoff has ended. A dead member stays in the list for
+    /// about a minute, and each probe of it by each member is an attempt to open a connection.
+    pub(crate) fn is_probe_due(&self) -> bool {
+        let health = self.health.lock();
+        let Some(failed_at) = health.failed_at else { return false };
+        let last_attempt = health.quick_probe_start.map_or(failed_at, |start| start.max(failed_at));
+        let backoff = ((last_attempt - failed_at) * 2).clamp(MIN_PROBE_BACKOFF, MAX_PROBE_BACKOFF);
+        last_attempt.elapsed() >= backoff
     }
 }

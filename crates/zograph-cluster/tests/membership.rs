@@ -151,6 +151,30 @@ async fn a_partition_removes_no_member_that_reaches_the_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn members_that_refuse_calls_are_probed_with_a_backoff_until_they_answer() {
+    const FAILED_COUNT: u64 = 20;
+    let mut fixture = Fixture::start(FAILED_COUNT as usize + 1).await;
+    sleep(Duration::from_secs(5)).await;
+    fixture.clusters[0].read_members().await.unwrap();
+    let _failed_members = fixture.clusters.split_off(1);
+    let peers = (1..=FAILED_COUNT).map(|index| fixture.clusters[0].find_peer(&index.to_string()));
+    let peers = Vec::from_iter(peers.map(Option::unwrap));
+    let set_faults = |fault| {
+        peers.iter().for_each(|peer| fixture.network.set_fault(&peer.member().address, fault));
+    };
+    set_faults(Some(NetworkFault::Refusal));
+    peers.iter().for_each(|peer| peer.record_failure());
+    let start_count = fixture.network.get_call_count();
+    fixture.run_activity(12).await;
+    let probe_count = fixture.network.get_call_count() - start_count;
+    assert!((FAILED_COUNT..=FAILED_COUNT * 4).contains(&probe_count), "{probe_count} probes");
+
+    set_faults(None);
+    fixture.run_activity(9).await;
+    assert!(peers.iter().all(|peer| peer.is_responsive()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_or_damaged_list_is_written_again() {
     let fixture = Fixture::start(5).await;
     fixture.store.delete(vec![MEMBER_LIST_KEY.to_owned()]).await.unwrap();

@@ -36,6 +36,9 @@ const MAX_SCHEDULING_DELAY: Duration = Duration::from_micros(900);
 const DECREASE_FACTOR: f64 = 0.7;
 const INCREASE_FACTOR: f64 = 1.1;
 const MIN_SHARE: f64 = 0.04;
+/// The same for normal reads, which mostly wait for the store. Below it, their refusals would take more
+/// CPU time than their answers, and the caches would not fill.
+const MIN_NORMAL_SHARE: f64 = 0.2;
 
 /// One queue for each [`ReadClass`](crate::ReadClass).
 pub(crate) struct ReadQueues {
@@ -120,7 +123,8 @@ impl ReadQueues {
             ..*contention
         };
         let full_capacity = self.pools.thread_count * READS_PER_THREAD;
-        self.normal.set_capacity((full_capacity as f64 * share).ceil() as usize);
+        self.normal
+            .set_capacity((full_capacity as f64 * share.max(MIN_NORMAL_SHARE)).ceil() as usize);
     }
 
     /// Runs a `read` that calls [`admit_large_answer`](Self::admit_large_answer) if its answer becomes large.
@@ -154,5 +158,35 @@ impl ReadQueues {
             drop(permit);
         };
         self.pools.reads.spawn(release).detach();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+    use zograph_store::{Priority, Runtime};
+
+    use super::*;
+
+    /// Records samples of `delay` for 5 s, and returns the capacity for normal reads.
+    async fn measure_capacity(queues: &ReadQueues, delay: Duration) -> usize {
+        for _ in 0..500 {
+            advance(SAMPLE_INTERVAL).await;
+            queues.record_sample(delay);
+        }
+        let permits = std::iter::from_fn(|| queues.normal.try_acquire(&Priority::Read.into(), 1));
+        Vec::from_iter(permits).len()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_capacity_falls_to_a_fifth_while_threads_wait_for_a_processor_and_then_recovers() {
+        let [control, commits, reads, evaluations] = [0; 4].map(Runtime::seeded);
+        let queues =
+            ReadQueues::new(ThreadPools { control, commits, reads, evaluations, thread_count: 5 });
+        for (delay_us, expected) in [(500, (960, false)), (2000, (192, true)), (500, (960, false))]
+        {
+            let capacity = measure_capacity(&queues, Duration::from_micros(delay_us)).await;
+            assert_eq!((capacity, queues.is_contended()), expected, "{delay_us} us");
+        }
     }
 }

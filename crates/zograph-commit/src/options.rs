@@ -41,6 +41,9 @@ pub struct NodeOptions {
     pub forwards_reads: bool,
     /// Where committers, heavy evaluations and forwarded reads run. Without it, they use the runtime of the store.
     pub thread_pools: Option<ThreadPools>,
+    /// Returns the CPU time of this process. Without it, the time for which a read's thread waits for a
+    /// processor counts as load, and adds replicas.
+    pub read_cpu_time: Option<fn() -> std::time::Duration>,
 }
 
 /// Keeps a flood of requests, or a slow one, from delaying the commits of every other process.
@@ -104,6 +107,7 @@ impl Default for NodeOptions {
             publishing: PublishOptions::default(),
             forwards_reads: true,
             thread_pools: None,
+            read_cpu_time: None,
         }
     }
 }

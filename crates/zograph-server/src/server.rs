@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -148,6 +149,8 @@ impl Server {
         let commit_pool = CommitPool::start()?;
         let mut service_options = options.service.clone();
         service_options.node.thread_pools = Some(commit_pool.get_thread_pools());
+        service_options.node.read_cpu_time =
+            Some(|| clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default());
         service_options.node.address = options.get_peer_address(address)?;
         service_options.anonymous_access = options.get_anonymous_access();
         let service = Service::new(store, service_options);

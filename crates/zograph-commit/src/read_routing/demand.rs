@@ -55,8 +55,9 @@ impl ReplicaCount {
 /// Measures the reads that one replica answers, and the commits that it sees.
 #[derive(Default)]
 pub(super) struct LoadMeter {
-    /// The start of the present window, and the version at that time.
-    window: Option<(Instant, Option<u64>)>,
+    /// The start of the present window, and the version and the process's CPU time then.
+    window: Option<(Instant, Option<u64>, Option<Duration>)>,
+    /// Elapsed time, which includes the waits of a thread for a processor.
     thread_time: Duration,
     /// The same, with each read multiplied by the number of replicas that its sender used.
     branch_thread_time: Duration,
@@ -74,7 +75,7 @@ pub(super) struct Demand {
 
 impl LoadMeter {
     pub(super) fn get_core_count(&self) -> f64 {
-        let is_recent = self.window.is_some_and(|(start, _)| start.elapsed() < WINDOW * 4);
+        let is_recent = self.window.is_some_and(|(start, ..)| start.elapsed() < WINDOW * 4);
         if is_recent { self.core_count } else { 0.0 }
     }
 
@@ -84,23 +85,31 @@ impl LoadMeter {
         evaluation_time: Duration,
         replica_count: u8,
         version: Option<u64>,
+        read_cpu_time: impl Fn() -> Option<Duration>,
     ) -> Option<Demand> {
         let now = Instant::now();
         self.thread_time += evaluation_time + READ_OVERHEAD;
         // One long read occupies one replica, however many there are.
         self.branch_thread_time +=
             (evaluation_time.min(WINDOW / 4) + READ_OVERHEAD) * replica_count.into();
-        let (start, first_version) = *self.window.get_or_insert((now, version));
+        let (start, first_version, first_cpu_time) =
+            *self.window.get_or_insert_with(|| (now, version, read_cpu_time()));
         let elapsed = now - start;
         if elapsed < WINDOW {
             return None;
         }
-        self.window = Some((now, version));
-        self.core_count = std::mem::take(&mut self.thread_time).div_duration_f64(elapsed);
+        let (cpu_time, thread_time) = (read_cpu_time(), std::mem::take(&mut self.thread_time));
+        self.window = Some((now, version, cpu_time));
+        // On full cores the thread time grows with every further replica, whereas the CPU time falls.
+        let running_share = cpu_time.zip(first_cpu_time).map_or(1.0, |(new, old)| {
+            new.saturating_sub(old).div_duration_f64(thread_time).min(1.0)
+        });
+        let count_cores = |time: Duration| time.div_duration_f64(elapsed) * running_share;
+        self.core_count = count_cores(thread_time);
         let commit_count =
             version.zip(first_version).map_or(0, |(new, old)| new.saturating_sub(old));
         Some(Demand {
-            core_count: std::mem::take(&mut self.branch_thread_time).div_duration_f64(elapsed),
+            core_count: count_cores(std::mem::take(&mut self.branch_thread_time)),
             has_many_commits: commit_count as f64
                 >= BUSY_COMMITS_PER_S * elapsed.as_secs_f64().max(1.0),
         })
@@ -136,10 +145,25 @@ mod tests {
             let (mut meter, mut demand) = (LoadMeter::default(), None);
             for _ in 0..=2000 / u32::from(replica_count) {
                 let evaluation_time = Duration::from_millis(2) - READ_OVERHEAD;
-                demand = meter.record_read(evaluation_time, replica_count, Some(1)).or(demand);
+                demand =
+                    meter.record_read(evaluation_time, replica_count, Some(1), || None).or(demand);
                 advance(Duration::from_millis(replica_count.into())).await;
             }
             assert_eq!(demand, Some(Demand { core_count: 2.0, has_many_commits: false }));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_waits_of_threads_for_a_processor_are_no_load() {
+        for (cpu_percent, expected_core_count) in [(25, 1.0), (400, 8.0)] {
+            let (mut meter, start, mut demand) = (LoadMeter::default(), Instant::now(), None);
+            let read_cpu_time = || Some(start.elapsed() * cpu_percent / 100);
+            for _ in 0..=2000 {
+                let evaluation_time = Duration::from_millis(2) - READ_OVERHEAD;
+                demand = meter.record_read(evaluation_time, 4, Some(1), read_cpu_time).or(demand);
+                advance(Duration::from_millis(1)).await;
+            }
+            assert_eq!(demand.map(|it| it.core_count), Some(expected_core_count));
         }
     }
 }

@@ -24,8 +24,8 @@ const SHORT_READ_TIME: Duration = Duration::from_millis(2);
 /// The share of a replica's threads that reads should take, which leaves room for bursts and failures.
 const TARGET_UTILIZATION: f64 = 0.4;
 
-/// A step can fill a replica before it has measured its load. It then asks for this many.
-const MIN_SATURATED_COUNT: usize = 4;
+/// One measurement at most doubles the number of replicas, or raises it to this.
+const MAX_FIRST_STEP_COUNT: usize = 4;
 
 impl ReadRouter {
     /// Runs `read`, which `request` describes, unless this process is full.
@@ -85,7 +85,9 @@ impl ReadRouter {
 
     pub(super) fn record_load(&self, evaluation_time: Duration, replica_count: u8) {
         let version = self.view.get_version();
-        let demand = self.load.lock().record_read(evaluation_time, replica_count, version);
+        let read_cpu_time = || self.scope.context.options.read_cpu_time.map(|read| read());
+        let demand =
+            self.load.lock().record_read(evaluation_time, replica_count, version, read_cpu_time);
         if let Some(demand) = demand {
             let count = (demand.core_count / self.get_target_core_count()).ceil() as usize;
             let min_count = if demand.has_many_commits { MIN_BUSY_COUNT } else { 1 };
@@ -98,17 +100,9 @@ impl ReadRouter {
         let mut replica_count = self.replica_count.lock();
         let max_count = match is_contended {
             true => MIN_BUSY_COUNT.max(replica_count.get_count()),
-            false => MIN_SATURATED_COUNT.max(replica_count.get_count() * 2),
+            false => MAX_FIRST_STEP_COUNT.max(replica_count.get_count() * 2),
         };
         replica_count.require_count(count.min(max_count));
-    }
-
-    /// Widens the set of replicas, of which the sender of a read that must wait used `replica_count`.
-    fn record_saturation(&self, replica_count: usize) {
-        // A replica that is full while its threads are idle waits for the store, as a new one would.
-        let is_computing = self.load.lock().get_core_count() > self.get_target_core_count() / 2.0;
-        let count = if is_computing { replica_count * 2 } else { 0 };
-        self.require_count(count.max(MIN_SATURATED_COUNT));
     }
 
     async fn run_read(
@@ -124,9 +118,6 @@ impl ReadRouter {
             ReadClass::Large => &context.read_queues.large,
             ReadClass::LongPoll => &context.read_queues.long_polls,
         };
-        if request.class == ReadClass::Normal && queue.count_waiting() > 0 {
-            self.record_saturation(request.replica_count.into());
-        }
         let _permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
         self.begin_read();
         let (router, own_timer, min_sequence) = (self.clone(), timer.clone(), request.min_sequence);

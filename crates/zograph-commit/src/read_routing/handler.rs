@@ -66,6 +66,7 @@ impl ReadRouter {
             is_loaded: core_count > self.get_target_core_count()
                 || self.scope.context.read_queues.normal.count_waiting() > 0,
             is_following: self.follower.is_following(),
+            is_contended: self.scope.context.read_queues.is_contended(),
         }
     }
 

@@ -100,4 +100,6 @@ pub(crate) struct ReplicaStatus {
     /// Whether it has so much load that reads should ignore their affinity.
     pub(super) is_loaded: bool,
     pub(super) is_following: bool,
+    /// Whether its threads wait for a processor.
+    pub(super) is_contended: bool,
 }

@@ -124,10 +124,16 @@ impl RateLimit {
     }
 
     /// Records a round trip to the replica `process_id`, without the time that it has reported.
-    pub(super) fn record_answer(&mut self, process_id: u64, transit_time: Duration) {
+    /// If `has_cpu_wait`, busy threads explain its delay, so that is no evidence about the network.
+    pub(super) fn record_answer(
+        &mut self,
+        process_id: u64,
+        transit_time: Duration,
+        has_cpu_wait: bool,
+    ) {
         self.queue_delays =
             [self.measure_queue_delay(process_id, transit_time), self.queue_delays[0]];
-        self.delayed_count += u32::from(self.queue_delays[0] > MAX_QUEUE_DELAY);
+        self.delayed_count += u32::from(self.queue_delays[0] > MAX_QUEUE_DELAY && !has_cpu_wait);
         self.answer_count += 1;
         let elapsed = self.period_start.get_or_insert_with(Instant::now).elapsed();
         if elapsed < PERIOD {
@@ -179,6 +185,46 @@ impl RateLimit {
             self.routes.values_mut().for_each(|route| route.extra_time = route.last_excess);
             (self.reads_per_s, self.min_rate_start) = (None, None);
             self.previous_queue_delay = Duration::ZERO;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// Records 200 reads a second for `duration_ms`, and returns the limit after them.
+    async fn record_reads(
+        limit: &mut RateLimit,
+        duration_ms: u64,
+        transit_ms: u64,
+        has_cpu_wait: bool,
+    ) -> Option<f64> {
+        for _ in 0..duration_ms / 5 {
+            advance(Duration::from_millis(5)).await;
+            limit.record_offer();
+            limit.record_answer(1, Duration::from_millis(transit_ms), has_cpu_wait);
+        }
+        limit.reads_per_s
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_in_the_network_lowers_the_rate_until_it_has_drained() {
+        let mut limit = RateLimit::default();
+        assert_eq!(record_reads(&mut limit, 2000, 1, false).await, None);
+        assert_eq!(record_reads(&mut limit, 2000, 50, false).await, Some(MIN_READS_PER_S));
+        assert!(record_reads(&mut limit, 2000, 1, false).await > Some(MIN_READS_PER_S));
+        assert_eq!(record_reads(&mut limit, 6000, 1, false).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_pause_of_a_process_starts_no_limit() {
+        let mut limit = RateLimit::default();
+        assert_eq!(record_reads(&mut limit, 2000, 1, false).await, None);
+        for transit_ms in (0..30).rev().map(|index| 1 + index * 10) {
+            assert_eq!(record_reads(&mut limit, 10, transit_ms, false).await, None);
         }
     }
 }

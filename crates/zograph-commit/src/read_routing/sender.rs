@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
-use zograph_store::{Task, record_follower_times};
+use zograph_store::{Phase, Task, record_follower_times};
 
 use super::demand::MIN_BUSY_COUNT;
 use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
@@ -38,6 +38,8 @@ const VERSIONS_PER_GROUP: u64 = 2048;
 
 /// The transfer of a larger answer takes time even without a queue.
 const MAX_PACED_ANSWER_BYTES: usize = 256 << 10;
+/// If a read has waited this long for a replica's threads, its messages have waited for them too.
+const MIN_CPU_WAIT: Duration = Duration::from_millis(1);
 
 /// What the last answers have said.
 #[derive(Default)]
@@ -158,7 +160,8 @@ impl ReadRouter {
         route: ReadRoute,
         payload: Bytes,
     ) -> Result<Option<Bytes>> {
-        if self.pacer.admit_read().await.is_err() {
+        // Long polls all end at a commit, and their clients send the next only after that.
+        if route.class != ReadClass::LongPoll && self.pacer.admit_read().await.is_err() {
             return self.abandon_read(Some(self.create_overload_error()));
         }
         let (start, mut attempts) = (Instant::now(), Attempts::default());
@@ -351,7 +354,7 @@ impl ReadRouter {
         let is_answer = matches!(&response.outcome, ReadOutcome::Finished(result)
             if !result.as_ref().is_err_and(|error| error.code.is_fault()));
         let sequence = (is_answer && !response.is_advancing).then_some(response.sequence);
-        Ok((self.record_response(peer, response, start.elapsed()), sequence))
+        Ok((self.record_response(peer, class, response, start.elapsed()), sequence))
     }
 
     /// Returns the response of `peer`, or records what the failure of the call says about it.
@@ -375,6 +378,7 @@ impl ReadRouter {
     fn record_response(
         &self,
         peer: &Peer,
+        class: ReadClass,
         response: ReadResponse,
         latency: Duration,
     ) -> ReadOutcome {
@@ -394,9 +398,17 @@ impl ReadRouter {
             true => sender.loaded_process_ids.insert(peer.member().process_id),
             false => sender.loaded_process_ids.remove(&peer.member().process_id),
         };
-        if matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES) {
+        if class != ReadClass::LongPoll
+            && matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES)
+        {
             let transit_time = latency.saturating_sub(times.compute_total());
-            self.pacer.limit.lock().record_answer(peer.member().process_id, transit_time);
+            let has_cpu_wait =
+                status.is_contended || times.get_duration(Phase::Queue) >= MIN_CPU_WAIT;
+            self.pacer.limit.lock().record_answer(
+                peer.member().process_id,
+                transit_time,
+                has_cpu_wait,
+            );
         }
         outcome
     }

@@ -7,18 +7,24 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Counter, ErrorCode, NodeOptions, ReadClass, ReadRoute, Result};
 use zograph_emulator::Profile;
-use zograph_store::StoreError;
+use zograph_store::{Phase, StoreError, wait_in_phase};
 
 use crate::cluster::{Cluster, create_write, run_increments};
 use crate::forwarding::answer_read;
 
-/// Returns an idle cluster whose last node is no member, and so forwards every read.
-async fn start_cluster(member_count: usize) -> Result<Cluster> {
+/// Returns a cluster without read handlers whose last node is no member.
+async fn start_cluster_without_handlers(member_count: usize) -> Result<Cluster> {
     let options = NodeOptions::default();
     let cluster = Cluster::start(3, Profile::S3, member_count + 1, true, options.clone()).await?;
     cluster.restart_without_address(member_count, options);
-    (0..member_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
     cluster.join_members().await;
+    Ok(cluster)
+}
+
+/// Returns an idle cluster whose last node is no member, and so forwards every read.
+async fn start_cluster(member_count: usize) -> Result<Cluster> {
+    let cluster = start_cluster_without_handlers(member_count).await?;
+    (0..member_count).for_each(|index| cluster.get_node(index).set_read_handler(answer_read));
     sleep(Duration::from_secs(20)).await;
     Ok(cluster)
 }
@@ -174,5 +180,34 @@ async fn a_replica_builds_one_large_answer_for_each_thread_and_throttles_the_exc
     let errors = list_read_errors(&cluster, SENDER, ReadClass::Large, (400, 40)).await;
     assert!((250..=310).contains(&errors.len()), "{} reads failed", errors.len());
     assert!(errors.iter().all(|code| *code == ErrorCode::Throttled), "{errors:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_whose_threads_delay_its_messages_is_not_taken_for_a_congested_network()
+-> Result<()> {
+    const SENDER: usize = 1;
+    let cluster = start_cluster_without_handlers(SENDER).await?;
+    cluster.get_node(0).set_read_handler(|node, payload| {
+        Box::pin(async move {
+            wait_in_phase(Phase::Queue, Box::pin(sleep(Duration::from_millis(5)))).await;
+            answer_read(node, payload).await
+        })
+    });
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (600, 200)).await, []);
+    cluster.delay_calls(0, Duration::from_millis(40));
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (1000, 200)).await, []);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_answers_of_long_polls_throttle_no_read() -> Result<()> {
+    const SENDER: usize = 1;
+    let cluster = start_cluster(SENDER).await?;
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (600, 200)).await, []);
+    cluster.delay_calls(0, Duration::from_millis(40));
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::LongPoll, (300, 200)).await, []);
+    cluster.delay_calls(0, Duration::ZERO);
+    assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (200, 200)).await, []);
     Ok(())
 }

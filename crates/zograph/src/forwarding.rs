@@ -58,7 +58,7 @@ pub(crate) trait FollowerRead: Serialize + DeserializeOwned {
 
 pub(crate) fn create_route(version: Option<u64>, key: &impl Serialize) -> ReadRoute {
     let affinity = xxhash_rust::xxh3::xxh3_64(&serde_json::to_vec(key).unwrap_or_default());
-    ReadRoute { version, affinity, class: ReadClass::Normal }
+    ReadRoute { version, affinity, ..ReadRoute::default() }
 }
 
 fn encode_response(response: Result<impl Serialize>) -> Result<Bytes> {
@@ -84,7 +84,16 @@ impl FollowerRead for ReadRequest {
         };
         let is_large = self.count_max_rows() > MAX_SMALL_ROW_COUNT;
         let class = if is_large { ReadClass::Large } else { ReadClass::Normal };
-        (&self.branch, ReadRoute { class, ..route })
+        // Reconstructing an earlier version is not cheap, and a cursor states one.
+        let is_latest = version.is_none() && self.tag.is_none() && self.time.is_none();
+        let is_lookup = |operation: &ReadOperation| {
+            matches!(
+                operation,
+                ReadOperation::Get { .. } | ReadOperation::Edges { cursor: None, .. }
+            )
+        };
+        let is_hedged = !is_large && is_latest && self.requests.iter().all(is_lookup);
+        (&self.branch, ReadRoute { class, is_hedged, ..route })
     }
 
     async fn answer_locally(self, database: &Database) -> Result<Bytes> {

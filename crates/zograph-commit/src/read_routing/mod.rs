@@ -7,6 +7,7 @@
 
 mod demand;
 mod handler;
+mod hedges;
 mod messages;
 mod pacer;
 mod probes;
@@ -42,6 +43,8 @@ pub struct ReadRoute {
     pub affinity: u64,
     /// Selects the queue on the replica.
     pub class: ReadClass,
+    /// Whether the read costs so little that a second replica gets it too if the first is late.
+    pub is_hedged: bool,
 }
 
 /// The resource that a read mostly needs.

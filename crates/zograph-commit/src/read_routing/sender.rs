@@ -14,6 +14,7 @@ use zograph_cluster::{Peer, Priority, Service, WorkContext};
 use zograph_store::{Phase, Task, record_follower_times};
 
 use super::demand::MIN_BUSY_COUNT;
+use super::hedges::{HedgeDelays, MIN_HEDGE_DELAY};
 use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
 use super::probes::{PROBE_INTERVAL, classify_failure};
 use super::{ReadClass, ReadRoute, ReadRouter};
@@ -51,6 +52,7 @@ pub(super) struct SenderState {
     idle_since: Option<Instant>,
     version: u64,
     loaded_process_ids: BTreeSet<u64>,
+    hedge_delays: HedgeDelays,
     /// The last attempt to load the member list, and the time until which reads wait for the list.
     list_load: Option<Shared<Task<()>>>,
     list_deadline: Option<Instant>,
@@ -187,12 +189,15 @@ impl ReadRouter {
                     }
                     Some(peer) => {
                         attempts.pending.push(peer.clone());
-                        calls.push(self.read_from_replica(peer, route.class, payload.clone()));
+                        calls.push(self.read_from_replica(peer, route, payload.clone()));
                     }
                     None if replicas.is_empty() => break,
                     None if attempts.last_error.is_some() && attempts.pending.is_empty() => break,
                     None => self.start_loss_confirmation(),
                 }
+            } else if let Some(peer) = self.select_hedge_target(route, &attempts, start) {
+                attempts.pending.push(peer.clone());
+                calls.push(self.read_from_replica(peer, route, payload.clone()));
             }
             let (peer, outcome) = tokio::select! {
                 biased;
@@ -256,6 +261,24 @@ impl ReadRouter {
         candidates.find(is_selected).cloned()
     }
 
+    /// Returns the replica that also gets a read which began at `start`, although its first is healthy.
+    fn select_hedge_target(
+        &self,
+        route: ReadRoute,
+        attempts: &Attempts,
+        start: Instant,
+    ) -> Option<Arc<Peer>> {
+        let is_only_attempt = attempts.pending.len() == 1 && attempts.last_error.is_none();
+        if !route.is_hedged || !is_only_attempt || start.elapsed() < MIN_HEDGE_DELAY {
+            return None;
+        }
+        let mut replicas = self.order_replicas(route);
+        replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
+        let peer = self.select_replica(&replicas, &attempts.pending, start)?;
+        let delay = self.sender.lock().hedge_delays.get_delay(peer.member().process_id);
+        (start.elapsed() >= delay).then_some(peer)
+    }
+
     /// Ends a read that no replica has answered. After an `error`, only a quiet branch is loaded here,
     /// because every sender may be in this state. Damage and a denial may concern only the replica.
     fn abandon_read(&self, error: Option<Error>) -> Result<Option<Bytes>> {
@@ -288,7 +311,7 @@ impl ReadRouter {
     async fn read_from_replica(
         &self,
         peer: Arc<Peer>,
-        class: ReadClass,
+        route: ReadRoute,
         payload: Bytes,
     ) -> (Arc<Peer>, Result<ReadOutcome, Health>) {
         let read = async {
@@ -314,7 +337,7 @@ impl ReadRouter {
             };
             let is_advancing = self.sender.lock().is_advancing;
             let early_read = (!is_advancing).then(read_sequence);
-            let (outcome, unconfirmed_sequence) = self.call_replica(&peer, class, payload).await?;
+            let (outcome, unconfirmed_sequence) = self.call_replica(&peer, route, payload).await?;
             let Some(sequence) = unconfirmed_sequence else { return Ok(outcome) };
             let confirmation = match early_read.unwrap_or_else(read_sequence).await {
                 // A concurrent swap also explains a later head, if the replica's store has it.
@@ -334,14 +357,14 @@ impl ReadRouter {
     async fn call_replica(
         &self,
         peer: &Arc<Peer>,
-        class: ReadClass,
+        route: ReadRoute,
         payload: Bytes,
     ) -> Result<(ReadOutcome, Option<u64>), Health> {
         let (start, lease_s) = (Instant::now(), self.replica_count.lock().get_lease_s());
         let request = ReadRequest {
             branch: self.get_branch_address(),
             payload,
-            class,
+            class: route.class,
             client: WorkContext::get_current().client,
             known_head: self.heads.get_latest().map(|it| (it.head.epoch, it.head.sequence)),
             min_sequence: self.heads.guard.get_min_sequence(),
@@ -349,12 +372,12 @@ impl ReadRouter {
             lease_s,
         };
         let priority =
-            if class == ReadClass::Large { Priority::Background } else { Priority::Read };
+            if route.class == ReadClass::Large { Priority::Background } else { Priority::Read };
         let response = self.call_service::<ForwardRead, _>(peer, priority, &request).await?;
         let is_answer = matches!(&response.outcome, ReadOutcome::Finished(result)
             if !result.as_ref().is_err_and(|error| error.code.is_fault()));
         let sequence = (is_answer && !response.is_advancing).then_some(response.sequence);
-        Ok((self.record_response(peer, class, response, start.elapsed()), sequence))
+        Ok((self.record_response(peer, route, response, start.elapsed()), sequence))
     }
 
     /// Returns the response of `peer`, or records what the failure of the call says about it.
@@ -378,7 +401,7 @@ impl ReadRouter {
     fn record_response(
         &self,
         peer: &Peer,
-        class: ReadClass,
+        route: ReadRoute,
         response: ReadResponse,
         latency: Duration,
     ) -> ReadOutcome {
@@ -398,7 +421,16 @@ impl ReadRouter {
             true => sender.loaded_process_ids.insert(peer.member().process_id),
             false => sender.loaded_process_ids.remove(&peer.member().process_id),
         };
-        if class != ReadClass::LongPoll
+        if route.is_hedged {
+            let has_spare_capacity =
+                matches!(outcome, ReadOutcome::Finished(Ok(_))) && !status.is_contended;
+            sender.hedge_delays.record_response(
+                peer.member().process_id,
+                latency,
+                has_spare_capacity,
+            );
+        }
+        if route.class != ReadClass::LongPoll
             && matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES)
         {
             let transit_time = latency.saturating_sub(times.compute_total());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use zograph_commit::{Counter, ErrorCode, NodeOptions, ReadClass, ReadRoute, Result};
 use zograph_emulator::Profile;
@@ -210,4 +210,87 @@ async fn late_answers_of_long_polls_throttle_no_read() -> Result<()> {
     cluster.delay_calls(0, Duration::ZERO);
     assert_eq!(list_read_errors(&cluster, SENDER, ReadClass::Normal, (200, 200)).await, []);
     Ok(())
+}
+
+thread_local! {
+    /// The address of the replica whose reads never end.
+    static STALLED_ADDRESS: std::cell::RefCell<Option<String>> = const { std::cell::RefCell::new(None) };
+}
+
+/// Returns a cluster whose replicas answer with their address, unless that is `STALLED_ADDRESS`.
+async fn start_address_cluster(member_count: usize) -> Result<Cluster> {
+    let cluster = start_cluster_without_handlers(member_count).await?;
+    for index in 0..member_count {
+        cluster.get_node(index).set_read_handler(|node, payload| {
+            Box::pin(async move {
+                let address = node.options().address.clone();
+                if STALLED_ADDRESS.with_borrow(|stalled| *stalled == address) {
+                    std::future::pending::<()>().await;
+                }
+                answer_read(node, payload).await?;
+                Ok(address.unwrap_or_default().into())
+            })
+        });
+    }
+    sleep(Duration::from_secs(20)).await;
+    Ok(cluster)
+}
+
+/// Returns the address of the replica that answers a cheap read of `sender`, and the latency.
+async fn read_address(
+    cluster: &Cluster,
+    sender: usize,
+    affinity: u64,
+) -> Result<(String, Duration)> {
+    let route = ReadRoute { affinity, is_hedged: true, ..ReadRoute::default() };
+    let (branch, start) = (cluster.get_main(sender)?, Instant::now());
+    let answer = branch.forward_read(route, || Some("k0".into())).await.expect("a local read")?;
+    Ok((String::from_utf8_lossy(&answer).into_owned(), start.elapsed()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_that_hangs_on_the_replica_of_a_quiet_branch_goes_to_the_spare() -> Result<()> {
+    const SENDER: usize = 3;
+    let cluster = start_address_cluster(SENDER).await?;
+    let (first_address, _) = read_address(&cluster, SENDER, 0).await?;
+    STALLED_ADDRESS.set(Some(first_address.clone()));
+    for max_latency_ms in [2500, 1000, 500] {
+        let (address, latency) = read_address(&cluster, SENDER, 0).await?;
+        assert!(address != first_address && latency.as_millis() < max_latency_ms, "{latency:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_busy_branch_keep_their_replicas_until_a_lookup_hangs() -> Result<()> {
+    const SENDER: usize = 6;
+    let cluster = start_address_cluster(SENDER).await?;
+    let read_keys = async || {
+        let reads = (0..200).map(async |affinity| {
+            sleep(Duration::from_millis(affinity * 10)).await;
+            read_address(&cluster, SENDER, affinity).await
+        });
+        try_join_all(reads).await.map(|it| it.into_iter().unzip::<_, _, Vec<_>, Vec<_>>())
+    };
+    let test = async {
+        for _ in 0..2 {
+            read_keys().await?;
+        }
+        let (addresses, _) = read_keys().await?;
+        let first_count = addresses.iter().filter(|it| **it == addresses[0]).count();
+        assert!((75..=125).contains(&first_count), "{addresses:?}");
+        assert_eq!(read_keys().await?.0, addresses);
+
+        STALLED_ADDRESS.set(Some(addresses[0].clone()));
+        let (new_addresses, latencies) = read_keys().await?;
+        let other_address = addresses.iter().find(|it| **it != addresses[0]);
+        assert!(new_addresses.iter().all(|it| Some(it) == other_address), "{new_addresses:?}");
+        assert!(latencies.iter().all(|it| it.as_millis() < 550), "{latencies:?}");
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        result = test => result,
+        _ = run_increments(&cluster, 0..SENDER, 100.0, 6000, 100) => unreachable!(),
+    }
 }

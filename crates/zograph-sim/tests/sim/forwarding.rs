@@ -67,7 +67,7 @@ async fn read_roles(session: &Session, server: usize) -> Roles {
     let roles = roles.await.unwrap().unwrap();
     let followers = roles.followers.into_iter().flatten().map(|follower| follower.address);
     let addresses = roles.committer_address.into_iter().chain(followers);
-    Vec::from_iter(addresses.take(3).map(|address| address.parse().unwrap())).try_into().unwrap()
+    Vec::from_iter(addresses.map(|address| address.parse().unwrap())).try_into().unwrap()
 }
 
 /// Runs traffic until the roles have settled, and the timeouts of a new epoch have decayed.
@@ -265,15 +265,19 @@ fn a_failed_follower_delays_no_write_and_gives_no_stale_read() {
 /// takeover and agree with each other.
 #[test]
 fn a_follower_of_a_replaced_committer_never_answers_with_a_stale_version() {
-    for fault in [Fault::Pause, Fault::LostWrites, Fault::StoreCutoff] {
+    let faults = [Fault::Pause, Fault::LostWrites, Fault::StoreCutoff];
+    for (fault, is_member) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         run_scenario(4, create_options(SERVER_COUNT), move |session| async move {
             let roles @ [committer, _, follower] = start_followers(&session).await;
             let cluster = &session.cluster;
             let mut others = Vec::from_iter((0..SERVER_COUNT).filter(|it| !roles.contains(it)));
             let reader = others.pop().unwrap();
-            // As a member, it would replace the replicas that it cannot reach, and forward nothing.
-            let leave = |it: zograph::Database| async move { it.node().cluster().leave().await };
-            cluster.get_server(reader).call(leave).await.unwrap();
+            // A member may replace the replicas that it cannot reach, and then forwards nothing.
+            if !is_member {
+                let leave =
+                    |it: zograph::Database| async move { it.node().cluster().leave().await };
+                cluster.get_server(reader).call(leave).await.unwrap();
+            }
             others.push(roles[1]);
             for (&other, old) in
                 others.iter().flat_map(|it| [committer, follower, reader].map(|old| (it, old)))
@@ -301,7 +305,7 @@ fn a_follower_of_a_replaced_committer_never_answers_with_a_stale_version() {
                 let is_fresh = matches!(outcome, Some(Ok(Response::Rows { version, .. })) if version == expected);
                 assert!(is_fresh, "{fault:?}: {outcome:?}, expected version {expected}");
             }
-            assert!(cluster.sum_counter(Counter::ForwardedReads) > forwarded_count);
+            assert!(is_member || cluster.sum_counter(Counter::ForwardedReads) > forwarded_count);
             cluster.network.heal();
         });
     }
@@ -315,7 +319,10 @@ fn a_read_is_answered_within_seconds_although_nobody_replaces_the_committer_and_
             sleep(Duration::from_millis(500)).await;
             join_all(roles.map(|index| inject_fault(&session, index, fault))).await;
             let reader = (0..SERVER_COUNT).find(|index| !roles.contains(index)).unwrap();
+            let appointment_count = session.cluster.sum_counter(Counter::Appointments);
             timeout(Duration::from_secs(5), offer_reads(&session, &[reader], 8)).await.unwrap();
+            // A process without a role has replaced the failed replicas.
+            assert!(session.cluster.sum_counter(Counter::Appointments) > appointment_count);
             heal_servers(&session, &roles, fault);
         });
     }

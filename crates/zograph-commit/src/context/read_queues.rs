@@ -16,8 +16,8 @@ use zograph_store::{
 use crate::ThreadPools;
 
 tokio::task_local! {
-    /// The permit of the current read for a large answer, and when it was granted.
-    static LARGE_ANSWER_PERMIT: Arc<OnceCell<(WorkPermit, Instant)>>;
+    /// The permit of the current read for a large answer, and how long it has waited for that.
+    static LARGE_ANSWER_PERMIT: Arc<OnceCell<(WorkPermit, Duration)>>;
 }
 
 /// A read mostly waits for its head, so a thread needs about this many to be busy.
@@ -127,12 +127,20 @@ impl ReadQueues {
             .set_capacity((full_capacity as f64 * share.max(MIN_NORMAL_SHARE)).ceil() as usize);
     }
 
-    /// Runs a `read` that calls [`admit_large_answer`](Self::admit_large_answer) if its answer becomes large.
-    pub(crate) async fn run_large_read<T>(self: Arc<Self>, read: impl Future<Output = T>) -> T {
-        let permit = Arc::new(OnceCell::new());
-        let output = LARGE_ANSWER_PERMIT.scope(permit.clone(), read).await;
-        if let Some((permit, start)) = Arc::into_inner(permit).and_then(OnceCell::into_inner) {
-            self.release_large_permit(permit, start.elapsed());
+    /// Runs `read` on the evaluation threads, since a page of rows in memory is built without a pause. It
+    /// calls [`admit_large_answer`](Self::admit_large_answer) if its answer becomes large.
+    pub(crate) async fn run_large_read<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (permit, start) = (Arc::new(OnceCell::new()), Instant::now());
+        let output =
+            self.pools.evaluations.spawn(LARGE_ANSWER_PERMIT.scope(permit.clone(), read)).await;
+        if let Some((_, wait_duration)) = permit.get() {
+            self.release_large_permit(
+                permit.clone(),
+                start.elapsed().saturating_sub(*wait_duration),
+            );
         }
         output
     }
@@ -141,16 +149,16 @@ impl ReadQueues {
     pub(crate) async fn admit_large_answer(&self) -> Result<(), Refusal> {
         let Ok(permit) = LARGE_ANSWER_PERMIT.try_with(Arc::clone) else { return Ok(()) };
         let acquire_permit = async || {
-            let work = WorkContext::get_current();
+            let (work, start) = (WorkContext::get_current(), Instant::now());
             let acquisition = Box::pin(self.large_answers.acquire(&work, 1));
-            wait_in_phase(Phase::Queue, acquisition).await.map(|permit| (permit, Instant::now()))
+            wait_in_phase(Phase::Queue, acquisition).await.map(|permit| (permit, start.elapsed()))
         };
         permit.get_or_try_init(acquire_permit).await.map(drop)
     }
 
-    /// Releases the `permit` of a large answer that has taken `duration`. One such read fills a thread,
+    /// Releases the `permit` of a large answer whose read has taken `duration`. One such read fills a thread,
     /// so a reduced bound means a pause before the next.
-    fn release_large_permit(&self, permit: WorkPermit, duration: Duration) {
+    fn release_large_permit(&self, permit: impl Send + 'static, duration: Duration) {
         let share = self.contention.lock().share;
         let pause = duration.min(MAX_DELAY).mul_f64(1.0 / share - 1.0);
         let release = async move {

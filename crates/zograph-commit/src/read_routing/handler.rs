@@ -130,11 +130,7 @@ impl ReadRouter {
             own_timer.measure_future(checked_read).await
         }));
         let result = match request.class {
-            // A page of rows that are in memory is built without a pause.
-            ReadClass::Large => {
-                let task = context.read_queues.clone().run_large_read(task);
-                context.pools.evaluations.spawn(task).await
-            }
+            ReadClass::Large => context.read_queues.run_large_read(task).await,
             _ => context.pools.reads.spawn(self.clone().run_short_read(task, timer.clone())).await,
         };
         self.record_load(timer.read_times().get_duration(Phase::Evaluation), request.replica_count);

@@ -36,9 +36,10 @@ impl ReadRouter {
     ) -> ReadResponse {
         self.replica_count.lock().extend_lease(request.lease_s);
         let timer = Arc::new(RequestTimer::start_queued());
+        let mut admission_time = Duration::ZERO;
         let outcome = match self.is_busy_committer() {
             true => ReadOutcome::Redirected,
-            false => match self.run_read(&request, read, &timer).await {
+            false => match self.run_read(&request, read, &timer, &mut admission_time).await {
                 Ok(answer) if answer.len() > MAX_ANSWER_BYTES => ReadOutcome::TooLarge,
                 result => ReadOutcome::Finished(result),
             },
@@ -54,7 +55,8 @@ impl ReadRouter {
         let head = head.map(|stored| (stored.bytes.clone(), stored.etag.clone()));
         let (sequence, is_advancing) =
             (self.heads.guard.get_sequence(), self.heads.guard.is_advancing());
-        ReadResponse { outcome, status, head, sequence, is_advancing, times: timer.read_times() }
+        let times = timer.read_times();
+        ReadResponse { outcome, status, head, sequence, is_advancing, times, admission_time }
     }
 
     pub(crate) fn describe_replica(&self) -> ReplicaStatus {
@@ -111,6 +113,7 @@ impl ReadRouter {
         request: &ReadRequest,
         read: BoxFuture<'static, Result<Bytes>>,
         timer: &Arc<RequestTimer>,
+        admission_time: &mut Duration,
     ) -> Result<Bytes> {
         let context = &self.scope.context;
         let work = WorkContext::from(Priority::Read).with_client(request.client);
@@ -120,6 +123,7 @@ impl ReadRouter {
             ReadClass::LongPoll => &context.read_queues.long_polls,
         };
         let _permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
+        *admission_time = timer.read_times().compute_total();
         self.begin_read();
         let (router, own_timer, min_sequence) = (self.clone(), timer.clone(), request.min_sequence);
         let task = Box::pin(work.run(async move {

@@ -1,5 +1,7 @@
 //! The calls to a replica. A response is `None` if the process exits or has another database.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zograph_cluster::Service;
@@ -78,6 +80,8 @@ pub(crate) struct ReadResponse {
     pub(super) is_advancing: bool,
     /// From the arrival of the request.
     pub(super) times: RequestTimes,
+    /// The part of [`Phase::Queue`](zograph_store::Phase) that was a wait for a permit, not for a thread.
+    pub(super) admission_time: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -405,7 +405,8 @@ impl ReadRouter {
         response: ReadResponse,
         latency: Duration,
     ) -> ReadOutcome {
-        let ReadResponse { outcome, status, head, is_advancing, times, .. } = response;
+        let ReadResponse { outcome, status, head, is_advancing, times, admission_time, .. } =
+            response;
         record_follower_times(times);
         self.replica_count.lock().extend_lease(status.lease_s);
         if let Some((bytes, etag)) = head {
@@ -434,8 +435,8 @@ impl ReadRouter {
             && matches!(&outcome, ReadOutcome::Finished(Ok(it)) if it.len() <= MAX_PACED_ANSWER_BYTES)
         {
             let transit_time = latency.saturating_sub(times.compute_total());
-            let has_cpu_wait =
-                status.is_contended || times.get_duration(Phase::Queue) >= MIN_CPU_WAIT;
+            let has_cpu_wait = status.is_contended
+                || times.get_duration(Phase::Queue) >= admission_time + MIN_CPU_WAIT;
             self.pacer.limit.lock().record_answer(
                 peer.member().process_id,
                 transit_time,

@@ -29,11 +29,13 @@ pub(super) struct Pacer {
     pub(super) limit: Mutex<RateLimit>,
 }
 
+#[derive(Clone, Copy)]
 struct Route {
     /// How much longer than the shortest route it takes without a queue.
     extra_time: Duration,
     /// The same for its last answer, with any queue.
     last_excess: Duration,
+    last_answer: Instant,
 }
 
 #[derive(Default)]
@@ -117,9 +119,9 @@ impl RateLimit {
         let is_idle = self.idle_period_count >= MIN_IDLE_PERIOD_COUNT
             && self.queue_delays[0] <= MAX_QUEUE_DELAY;
         let extra_time = if is_idle { excess } else { Duration::ZERO };
-        let route =
-            self.routes.entry(process_id).or_insert(Route { extra_time, last_excess: excess });
-        *route = Route { extra_time: route.extra_time.min(excess), last_excess: excess };
+        let last = Route { extra_time, last_excess: excess, last_answer: Instant::now() };
+        let route = self.routes.entry(process_id).or_insert(last);
+        *route = Route { extra_time: route.extra_time.min(excess), ..last };
         excess - route.extra_time
     }
 
@@ -148,8 +150,9 @@ impl RateLimit {
         let queue_delay = self.queue_delays[0];
         // After a pause of a process the delays fall, so it starts no limit.
         let is_growing = (MAX_QUEUE_DELAY..=queue_delay).contains(&self.previous_queue_delay);
-        let is_congested =
-            delayed_count * 2 > answer_count && (is_growing || self.reads_per_s.is_some());
+        let is_congested = !self.has_undelayed_route()
+            && delayed_count * 2 > answer_count
+            && (is_growing || self.reads_per_s.is_some());
         let is_draining = queue_delay + MAX_QUEUE_DELAY / 2 < self.previous_queue_delay;
         self.previous_queue_delay = queue_delay;
         self.reads_per_s = if is_congested && is_draining {
@@ -169,6 +172,15 @@ impl RateLimit {
         let is_idle = self.reads_per_s.is_none() && delayed_count * 2 <= answer_count;
         self.idle_period_count = if is_idle { self.idle_period_count + 1 } else { 0 };
         self.detect_route_change(is_congested, queue_delay);
+    }
+
+    /// Whether a replica's last answer is recent and has not queued. A queue that this sender fills would
+    /// delay all its routes, so the others are only longer.
+    fn has_undelayed_route(&self) -> bool {
+        self.routes.values().any(|route| {
+            route.last_answer.elapsed() < PERIOD * 10
+                && route.last_excess <= route.extra_time + MAX_QUEUE_DELAY
+        })
     }
 
     /// Ends the limit and lengthens the routes if `queue_delay` does not fall at the lowest rate.
@@ -225,6 +237,20 @@ mod tests {
         assert_eq!(record_reads(&mut limit, 2000, 1, false).await, None);
         for transit_ms in (0..30).rev().map(|index| 1 + index * 10) {
             assert_eq!(record_reads(&mut limit, 10, transit_ms, false).await, None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn longer_routes_start_no_limit_while_one_replica_answers_without_a_delay() {
+        for replica_count in [2, 4] {
+            let (mut limit, runtime) = (RateLimit::default(), zograph_store::Runtime::seeded(1));
+            for _ in 0..2000 {
+                advance(Duration::from_millis(10)).await;
+                assert!(!limit.record_offer(), "{replica_count} replicas");
+                let process_id = runtime.generate_u64() % replica_count;
+                let transit_time = Duration::from_millis(if process_id == 0 { 1 } else { 26 });
+                limit.record_answer(process_id, transit_time, false);
+            }
         }
     }
 }

@@ -294,3 +294,26 @@ async fn the_keys_of_a_busy_branch_keep_their_replicas_until_a_lookup_hangs() ->
         _ = run_increments(&cluster, 0..SENDER, 100.0, 6000, 100) => unreachable!(),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_farther_replica_of_a_busy_branch_throttles_no_read() -> Result<()> {
+    const SENDER: usize = 6;
+    let cluster = start_address_cluster(SENDER).await?;
+    let read_keys = async |key_count| {
+        let reads = (0..key_count).map(async |affinity| {
+            sleep(Duration::from_millis(affinity * 10)).await;
+            read_address(&cluster, SENDER, affinity).await
+        });
+        try_join_all(reads).await
+    };
+    let test = async {
+        let (address, _) = read_keys(400).await?.swap_remove(399);
+        cluster.delay_calls(address.parse().unwrap(), Duration::from_millis(25));
+        read_keys(2000).await.map(drop)
+    };
+    tokio::select! {
+        biased;
+        result = test => result,
+        _ = run_increments(&cluster, 0..SENDER, 100.0, 6000, 100) => unreachable!(),
+    }
+}

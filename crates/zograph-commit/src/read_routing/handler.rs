@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use zograph_store::{Phase, Priority, RequestTimer, WorkContext};
+use zograph_store::{Phase, Priority, RequestTimer, WorkContext, WorkPermit};
 
 use super::demand::MIN_BUSY_COUNT;
 use super::messages::{ReadOutcome, ReadRequest, ReadResponse, ReplicaStatus};
@@ -36,13 +36,15 @@ impl ReadRouter {
     ) -> ReadResponse {
         self.replica_count.lock().extend_lease(request.lease_s);
         let timer = Arc::new(RequestTimer::start_queued());
-        let mut admission_time = Duration::ZERO;
-        let outcome = match self.is_busy_committer() {
-            true => ReadOutcome::Redirected,
-            false => match self.run_read(&request, read, &timer, &mut admission_time).await {
+        let work = WorkContext::from(Priority::Read).with_client(request.client);
+        let admission = self.admit_read(request.class, &work).await;
+        let admission_time = timer.read_times().compute_total();
+        let outcome = match admission {
+            Ok(_permit) => match self.run_read(&request, work, read, &timer).await {
                 Ok(answer) if answer.len() > MAX_ANSWER_BYTES => ReadOutcome::TooLarge,
                 result => ReadOutcome::Finished(result),
             },
+            Err(outcome) => outcome,
         };
         let status = self.describe_replica();
         // A sender checks the heads that it sees, and learns the committer from them. On a busy branch
@@ -108,22 +110,35 @@ impl ReadRouter {
         replica_count.require_count(count.min(max_count));
     }
 
+    /// Waits for the permit of a read, or returns the outcome that declines it.
+    async fn admit_read(
+        &self,
+        class: ReadClass,
+        work: &WorkContext,
+    ) -> Result<WorkPermit, ReadOutcome> {
+        if self.is_busy_committer() {
+            return Err(ReadOutcome::Redirected);
+        }
+        let queues = &self.scope.context.read_queues;
+        let queue = match class {
+            ReadClass::Normal => &queues.normal,
+            ReadClass::Large => &queues.large,
+            ReadClass::LongPoll => &queues.long_polls,
+        };
+        queue.acquire(work, 1).await.map_err(|_| match queues.is_contended() {
+            true => ReadOutcome::Overloaded,
+            false => ReadOutcome::Finished(Err(self.create_overload_error())),
+        })
+    }
+
     async fn run_read(
         self: &Arc<Self>,
         request: &ReadRequest,
+        work: WorkContext,
         read: BoxFuture<'static, Result<Bytes>>,
         timer: &Arc<RequestTimer>,
-        admission_time: &mut Duration,
     ) -> Result<Bytes> {
         let context = &self.scope.context;
-        let work = WorkContext::from(Priority::Read).with_client(request.client);
-        let queue = match request.class {
-            ReadClass::Normal => &context.read_queues.normal,
-            ReadClass::Large => &context.read_queues.large,
-            ReadClass::LongPoll => &context.read_queues.long_polls,
-        };
-        let _permit = queue.acquire(&work, 1).await.map_err(|_| self.create_overload_error())?;
-        *admission_time = timer.read_times().compute_total();
         self.begin_read();
         let (router, own_timer, min_sequence) = (self.clone(), timer.clone(), request.min_sequence);
         let task = Box::pin(work.run(async move {

@@ -92,6 +92,8 @@ pub(super) enum ReadOutcome {
     TooLarge,
     /// The process is the committer, and the branch is busy.
     Redirected,
+    /// The replica is full, and its machine has no idle core.
+    Overloaded,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -65,6 +65,7 @@ struct Attempts {
     /// The replicas that have responded without an answer.
     declined: Vec<Arc<Peer>>,
     refusal_count: usize,
+    has_overloaded_replica: bool,
     fault_count: usize,
     last_error: Option<Error>,
 }
@@ -157,6 +158,19 @@ impl ReadRouter {
         replicas
     }
 
+    /// Lists the replicas that a read with `route` may still use after `attempts`, in order.
+    fn list_candidates(&self, route: ReadRoute, attempts: &Attempts) -> Vec<Arc<Peer>> {
+        let mut replicas = self.order_replicas(route);
+        // A refusal takes nearly as much CPU time as an answer, so a second must be unlikely.
+        if attempts.has_overloaded_replica {
+            replicas.truncate(self.count_replicas());
+            let loaded_process_ids = &self.sender.lock().loaded_process_ids;
+            replicas.retain(|peer| !loaded_process_ids.contains(&peer.member().process_id));
+        }
+        replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
+        replicas
+    }
+
     async fn exchange_read(
         self: &Arc<Self>,
         route: ReadRoute,
@@ -172,8 +186,7 @@ impl ReadRouter {
             if attempts.pending.iter().all(|peer| self.get_health(peer) > Health::Healthy)
                 && !self.awaits_members(start)
             {
-                let mut replicas = self.order_replicas(route);
-                replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
+                let replicas = self.list_candidates(route, &attempts);
                 match self.select_replica(&replicas, &attempts.pending, start) {
                     // A large read must not run on the threads of the others.
                     Some(peer)
@@ -224,6 +237,14 @@ impl ReadRouter {
                     self.start_due_store_check();
                     return result.map(Some);
                 }
+                Ok(ReadOutcome::Overloaded) => {
+                    attempts.has_overloaded_replica = true;
+                    attempts.record_fault(
+                        peer,
+                        self.create_overload_error(),
+                        self.count_replicas(),
+                    );
+                }
                 Ok(ReadOutcome::TooLarge) => return self.abandon_read(None),
                 Ok(ReadOutcome::Redirected) | Err(Health::Lost) => attempts.declined.push(peer),
                 Err(_) => attempts.fault_count += 1,
@@ -272,8 +293,7 @@ impl ReadRouter {
         if !route.is_hedged || !is_only_attempt || start.elapsed() < MIN_HEDGE_DELAY {
             return None;
         }
-        let mut replicas = self.order_replicas(route);
-        replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
+        let replicas = self.list_candidates(route, attempts);
         let peer = self.select_replica(&replicas, &attempts.pending, start)?;
         let delay = self.sender.lock().hedge_delays.get_delay(peer.member().process_id);
         (start.elapsed() >= delay).then_some(peer)

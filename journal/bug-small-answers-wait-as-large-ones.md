@@ -11,6 +11,9 @@
 **Rejected.** Taking the permit once the snapshot is resolved would still hold it during cold reads. Taking it for each poll would suspend reads that hold
 the lock of the branch's state.
 
+**Failed attempt.** At first the pause of a contended replica after a large answer followed only the time for which it had held the permit. In `large-answers`, large answers
+then took the whole core, and most lookups were refused. The pause follows the duration of the whole read again.
+
 **Cost.** A large read that is refused has built 256 KiB of its answer.
 
 **Tests.** `reads_with_high_limits_and_small_answers_are_not_throttled`, `a_replica_builds_one_large_answer_for_each_thread_and_throttles_the_excess`.

@@ -16,7 +16,7 @@ Only the chosen options were built, except where a row has a figure.
 | Who reads the head? | Each replica, from the store. Above four replicas each reads less often, so a branch makes at most about 900 gets/s on `s3` | The committer, which needs 225 gets/s but delays every read when it fails |
 | Where does the log come from? | The committer's memory. After five times a get's latency the store is read too | Always the store: one more get in sequence for each new head |
 | How do senders agree on the number? | It is a lease that doubles with every 30 s that remain. Reads and answers carry it, and each receiver keeps the maximum. It is rounded down to seconds, or transit times would extend it for ever | A count in each sender that only a refusal raises: the first ranks would stay just below saturation |
-| What raises it? | A replica multiplies each read's thread time by the number of replicas that its sender used. That estimates the branch's load at any number, so it does not oscillate. A full queue raises it too | A timeout |
+| What raises it? | A replica multiplies each read's thread time by the number of replicas that its sender used. That estimates the branch's load at any number, so it does not oscillate. A full queue raised it too, which [multiplied the replicas](bug-waiting-adds-replicas.md) | A timeout |
 | What is a failure? | A probe of the replica's route to the store that is unanswered for 0.2 s. The read then also goes to a second replica | A timeout of the read: a query may take 20 s |
 | When does a colder process answer? | After a refused connection, or when all replicas stay silent while the sender's own gets succeed eight times in turn | Any shorter evidence makes every server load the branch in a brownout |
 
@@ -58,7 +58,7 @@ lowered the p90 of commits from 866 to 254 ms; the second build also had cheaper
 ## Feed subscribers
 
 Eight real servers of the development profile shared four busy cores, with 100 commits/s, 1,000 reads/s, 50 queries/s and 100 subscribers. Each figure is one run.
-**The code is that of the second row.** The later rows are experiments, each with the ones before. The followers had 98 ms, in an optimized build.
+The second row is the code of that time; it has been [fixed](bug-feed-subscribers-throttle-reads.md) since. The later rows are experiments, each with the ones before. The followers had 98 ms, in an optimized build.
 
 | Version | p99 of reads |
 |---|--:|
@@ -69,11 +69,9 @@ Eight real servers of the development profile shared four busy cores, with 100 c
 | The same, without any pacing | 185 ms |
 
 The wrong guess was that the scaled queues refused those reads. The subscribers all compute at each commit, and senders took the delay of their other answers for a congested network.
-The proposed fix, which has no measurement: count an answer as delayed in `pacer.rs` only if its read has waited under 1 ms for the replica's threads (`Phase::Queue`).
 
 ## Not done
 
-- `restart-under-reads` still fails, and its commits fare worse than under the limit on reads: most are refused, where the slowest took 5.2 s (seed 0). Its 100 servers share three cores.
-  About 20 of them act as replicas instead of two, probably because their member lists differ while they join and the old members are still listed. Its control refuses most reads.
+- `restart-under-reads` [still refuses reads](bug-probes-of-dead-members-collapse-reads.md) with some seeds.
 - Reads of a quiet branch do not prefer its committer, so both load it if they differ.
 - The load of a replica omits what its cache misses cost in other tasks.

@@ -30,3 +30,4 @@ One later run on eight otherwise idle cores passed: the slowest commit took 2.9 
 Two more runs, after [the change for cut-off servers](bug-new-server-cut-off-refuses-reads.md), passed with 1.7 and 2.5 s, and about 10 s of refusals.
 One on a busy machine collapsed: 228 of 4,036 commits succeeded. Its build had [a change for resends](bug-retry-storm-after-failover.md), which this load does not make.
 On that busy machine, a build without the change collapsed too: 302 of 4,090 succeeded, and all 100 servers read blocks themselves.
+The simulator later showed [three causes](bug-probes-of-dead-members-collapse-reads.md).

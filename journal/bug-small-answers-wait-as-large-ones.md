@@ -12,7 +12,8 @@
 the lock of the branch's state.
 
 **Failed attempt.** At first the pause of a contended replica after a large answer followed only the time for which it had held the permit. In `large-answers`, large answers
-then took the whole core, and most lookups were refused. The pause follows the duration of the whole read again.
+then took the whole core, and most lookups were refused. The pause follows the duration of the whole read again. With that and a
+[longer queue for small reads](bug-probes-of-dead-members-collapse-reads.md), the scenario meets its limits on eight seeds.
 
 **Cost.** A large read that is refused has built 256 KiB of its answer.
 

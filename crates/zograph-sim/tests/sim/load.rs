@@ -13,9 +13,6 @@ use zograph_sim::load::ScenarioName::{self, *};
 const MAX_SEED_COUNT: u64 = 40;
 const SEED_BATCH_SIZE: u64 = 8;
 
-const COMMIT_LIMITS: &str = "of Commit in";
-const LOOKUP_LIMITS: &str = "of Lookup in";
-
 /// Bounds the concurrent runs of all tests together, because each takes a core and up to 1 GiB.
 static RUN_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, NonZero::get)));
@@ -53,23 +50,24 @@ fn check_control(name: ScenarioName) {
     assert_eq!(list_missed_limits(name, true, 0..1), [""; 0]);
 }
 
-/// Runs `min_seed_count` seeds, and further ones until one misses a limit. It panics with the message of
-/// an expected failure only if all are safe, and each missed limit contains one of `known_limits`.
+/// Runs `min_seed_count` seeds, and further ones until each of `known_limits` is missed. It panics with the
+/// message of an expected failure only if all seeds are safe, and exactly those limits are missed.
 fn check_known_issue(
     name: ScenarioName,
     is_control: bool,
     min_seed_count: u64,
     known_limits: &[&str],
 ) {
-    let (mut missed_limits, mut seeds) = (Vec::new(), 0..min_seed_count);
-    while missed_limits.is_empty() && !seeds.is_empty() {
-        missed_limits = list_missed_limits(name, is_control, seeds.clone());
+    let (mut missed_limits, mut seeds) = (Vec::<String>::new(), 0..min_seed_count);
+    while !known_limits.iter().all(|known| missed_limits.iter().any(|it| it.contains(known))) {
+        assert!(!seeds.is_empty(), "no seed misses one of {known_limits:?}: {missed_limits:#?}");
+        missed_limits.extend(list_missed_limits(name, is_control, seeds.clone()));
         seeds = seeds.end..MAX_SEED_COUNT.min(seeds.end + SEED_BATCH_SIZE);
     }
     let (known, unknown): (Vec<_>, Vec<_>) = (missed_limits.into_iter())
         .partition(|limit| known_limits.iter().any(|pattern| limit.contains(pattern)));
     assert_eq!(unknown, [""; 0]);
-    assert!(known.is_empty(), "only known limits are missed: {known:#?}");
+    panic!("only known limits are missed: {known:#?}");
 }
 
 #[test]
@@ -83,9 +81,8 @@ fn exit_of_the_committer_delays_requests_briefly() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn graceful_exit_delays_no_read_for_long() {
-    check_known_issue(CommitterExit, false, 8, &[LOOKUP_LIMITS]);
+    check_eight_seeds(CommitterExit);
 }
 
 #[test]
@@ -136,13 +133,18 @@ fn latency_is_normal_soon_after_a_brownout() {
 #[test]
 #[should_panic(expected = "only known limits are missed")]
 fn latency_is_normal_soon_after_a_restart_under_reads() {
-    check_known_issue(RestartUnderReads, false, 1, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
+    check_known_issue(RestartUnderReads, false, 8, &["p90 of Lookup in", "p100 of Commit in"]);
+}
+
+#[test]
+fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
+    check_control(RestartUnderReads);
 }
 
 #[test]
 #[should_panic(expected = "only known limits are missed")]
-fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
-    check_known_issue(RestartUnderReads, true, 8, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
+fn lookups_are_fast_with_every_seed_if_they_rise_gradually_after_a_restart() {
+    check_known_issue(RestartUnderReads, true, 8, &["p90 of Lookup in"]);
 }
 
 #[test]
@@ -196,9 +198,8 @@ fn consecutive_large_commits_do_not_block_a_slow_link() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn large_answers_delay_neither_commits_nor_lookups() {
-    check_known_issue(LargeAnswers, false, 8, &[LOOKUP_LIMITS, COMMIT_LIMITS]);
+    check_eight_seeds(LargeAnswers);
 }
 
 #[test]
@@ -224,7 +225,7 @@ fn commit_rate_survives_a_failover_at_twice_the_ceiling() {
 #[test]
 #[should_panic(expected = "only known limits are missed")]
 fn commit_rate_survives_a_failover_at_ten_times_the_ceiling() {
-    check_known_issue(TenfoldOverload, false, 1, &[COMMIT_LIMITS]);
+    check_known_issue(TenfoldOverload, false, 1, &["of Commit in"]);
 }
 
 #[test]

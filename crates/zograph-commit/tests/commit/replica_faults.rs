@@ -244,7 +244,10 @@ async fn read_address(
 ) -> Result<(String, Duration)> {
     let route = ReadRoute { affinity, is_hedged: true, ..ReadRoute::default() };
     let (branch, start) = (cluster.get_main(sender)?, Instant::now());
-    let answer = branch.forward_read(route, || Some("k0".into())).await.expect("a local read")?;
+    let answer = branch
+        .forward_read(route, || Some("k0".into()))
+        .await
+        .unwrap_or_else(|| panic!("node {sender} has read locally"))?;
     Ok((String::from_utf8_lossy(&answer).into_owned(), start.elapsed()))
 }
 

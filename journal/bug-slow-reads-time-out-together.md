@@ -16,3 +16,6 @@ early, and the last are `throttled`.
 
 **Test.** `an_overload_of_slow_reads_is_throttled_and_half_of_the_thread_gives_answers`,
 `an_endless_read_exceeds_its_limit_and_does_not_block_shorter_ones`.
+
+**Open.** On a real server the same load still gets only 7 to 9 answers in 45 s, and the other queries are `throttled`. The cause is not known, and no fix was tried.
+`test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answers` shows it.

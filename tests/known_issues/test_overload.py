@@ -83,3 +83,34 @@ async def test_idle_connections_yield_their_descriptors_to_new_ones(cluster):
         status_line = await asyncio.wait_for(reader.readline(), 30)
         assert b" 200 " in status_line, f"connection {index}: {status_line}"
     await server.commit_mutations(create_table("Item"))
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answers(cluster):
+    """Each client repeats a query of about 1 s. The control has 4 clients instead of 48."""
+    client_count, duration_s = 4 if cluster.is_control else 48, 45
+    query = (
+        "UNWIND range(1, $row_count) AS row "
+        "RETURN sum(reduce(total = 0, term IN range(1, 10000) | total + term * row % 7))"
+    )
+    await cluster.start_emulator("s3")
+    [server] = await cluster.start_servers(1)
+
+    def send_query(row_count):
+        parameters = {"row_count": row_count}
+        return server.send_request("POST", "/v1/query", query=query, parameters=parameters)
+
+    sample = await send_query(500)
+    assert sample.outcome == "ok", sample
+    row_count, end_time = max(1, int(500 / sample.latency_s)), time.monotonic() + duration_s
+    responses = []
+
+    async def run_client():
+        while time.monotonic() < end_time:
+            response = await send_query(row_count)
+            responses.append(response)
+            await asyncio.sleep(0 if response.outcome == "ok" else 1)
+
+    await asyncio.gather(*(run_client() for _ in range(client_count)))
+    answer_count = sum(response.outcome == "ok" for response in responses)
+    check_behavior(answer_count >= duration_s // 4, describe_responses(responses))

@@ -100,6 +100,7 @@ async def test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answe
         parameters = {"row_count": row_count}
         return server.send_request("POST", "/v1/query", query=query, parameters=parameters)
 
+    await send_query(500)
     sample = await send_query(500)
     assert sample.outcome == "ok", sample
     row_count, end_time = max(1, int(500 / sample.latency_s)), time.monotonic() + duration_s

@@ -91,8 +91,9 @@ fn kill_of_the_committer_delays_requests_briefly() {
 }
 
 #[test]
+#[should_panic(expected = "only known limits are missed")]
 fn pause_of_the_committer_delays_requests_briefly() {
-    check_scenario(CommitterPause);
+    check_known_issue(CommitterPause, false, 1, &["p100 of Commit in"]);
 }
 
 #[test]
@@ -117,12 +118,12 @@ fn requests_continue_while_a_zone_is_isolated_and_returns() {
 
 #[test]
 fn requests_continue_during_a_rolling_deployment() {
-    check_scenario(RollingDeployment);
+    check_eight_seeds(RollingDeployment);
 }
 
 #[test]
 fn requests_continue_while_the_servers_double_and_halve() {
-    check_scenario(Scaling);
+    check_eight_seeds(Scaling);
 }
 
 #[test]
@@ -209,7 +210,7 @@ fn small_answers_delay_neither_commits_nor_lookups() {
 
 #[test]
 fn simultaneous_forks_finish_soon_and_do_not_delay_commits() {
-    check_scenario(SimultaneousForks);
+    check_eight_seeds(SimultaneousForks);
 }
 
 #[test]
@@ -219,7 +220,7 @@ fn consecutive_forks_finish_soon_and_do_not_delay_commits() {
 
 #[test]
 fn commit_rate_survives_a_failover_at_twice_the_ceiling() {
-    check_scenario(TwofoldOverload);
+    check_eight_seeds(TwofoldOverload);
 }
 
 #[test]

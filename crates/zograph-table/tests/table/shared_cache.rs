@@ -97,8 +97,8 @@ async fn each_chunk_is_fetched_once_for_all_servers() {
     let single = Fleet::start(4, LARGE_CACHE_BYTES).await;
     single.check_reads(0).await;
     let chunk_count = single.fixture.take_read_count();
-    // A manifest, and three fragments with an index, four filters and six chunks of blocks each.
-    assert!((10..=34).contains(&chunk_count), "{chunk_count} gets for 120 blocks");
+    // The measured count. It was under 30 before the fill window limited the loads of chunks.
+    assert!((10..=31).contains(&chunk_count), "{chunk_count} gets for 120 blocks");
 
     let fleet = Fleet::start(4, LARGE_CACHE_BYTES).await;
     join_all((0..4).map(|index| fleet.check_reads(index))).await;

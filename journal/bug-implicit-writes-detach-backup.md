@@ -13,7 +13,8 @@ returns a refusal. A dry run of a merge or revert opens no job there. A copy wit
 **Second fix.** Model testers found more forms. In a backup, a fork first checks its name, a merge or revert first runs dry, and a load of tables checks its
 tables and guards. Refusals for rights, limits and expired versions need no committer either. `verify` through a server keeps its status in objects
 under `unlogged-jobs/` instead of the log. Refusing it was rejected: a restored database is a backup too until its first write, and is verified then.
-A reader that cannot write reports an overdue verification as failed without storing that; at first it failed itself.
+A reader that cannot write reports an overdue verification as failed without storing that; at first it failed itself. A heartbeat in the future is overdue too.
+A model tester also found that the dry run could open a job without the write ID once another process had promoted the copy, so a cancelled merge committed. It opens none.
 
 **What remains.** A load that is refused for its input, a SCIP import, or a statement that is refused as a job has detached the copy. An input can be read
 only once, and its files need the protection of the job. Refusing all jobs until the promotion would break a load into a restored database.

@@ -100,7 +100,11 @@ impl Branch {
         )?;
         let Some(heartbeat) = heartbeat else { return Ok(final_status) };
         let status: JobStatus = decode_object(&key, &heartbeat.bytes)?;
-        if final_status.is_some() || self.compute_age(heartbeat.modified_ms) <= TIMEOUT {
+        // A heartbeat in the future precedes a backward step of the store's clock.
+        let max_time_ms = self.store().estimate_max_clock_ms() + TIMEOUT.as_millis() as u64;
+        let is_recent = self.compute_age(heartbeat.modified_ms) <= TIMEOUT
+            && heartbeat.modified_ms <= max_time_ms;
+        if final_status.is_some() || is_recent {
             return Ok(final_status.or(Some(status)));
         }
         let status = JobStatus { state: JobState::from_timeout(), ..status };

@@ -95,7 +95,7 @@ struct Merge {
     needs_survey: bool,
     options: WriteOptions,
     job: Option<WriteJob>,
-    /// False while this process plans for another.
+    /// False while this process plans for another, or runs dry before a merge in a backup.
     may_open_job: bool,
     /// The ID of `job`, for a caller that stops waiting.
     job_id: Arc<OnceLock<String>>,
@@ -356,13 +356,15 @@ impl Merge {
 
     /// In a backup, fails if a dry run does: the pin or the job of a refused merge would be a write.
     async fn run_dry_in_backup(&mut self) -> Result<()> {
-        if self.is_dry_run || !self.database.get_branch(&self.options.branch)?.is_in_backup() {
+        let branch = self.database.get_branch(&self.options.branch)?;
+        if self.is_dry_run || !branch.is_in_backup() || !branch.would_detach_backup().await? {
             return Ok(());
         }
-        self.is_dry_run = true;
+        // The job of a dry run holds no write ID, so this run opens none even if the copy is promoted meanwhile.
+        (self.is_dry_run, self.may_open_job) = (true, false);
         let mut rebase = Rebase::new(&self.database, self.options.clone());
         let result = self.run_attempt(&mut rebase, true).await;
-        self.is_dry_run = false;
+        (self.is_dry_run, self.may_open_job) = (false, true);
         match result {
             Err(error) if error.code != ErrorCode::Damaged => Err(error),
             _ => Ok(()),
@@ -380,7 +382,8 @@ impl Merge {
     /// Such a run opens no job, which would be a write.
     async fn is_dry_run_in_backup(&self) -> Result<bool> {
         Ok(self.is_dry_run
-            && self.database.get_branch(&self.options.branch)?.would_detach_backup().await?)
+            && (!self.may_open_job
+                || self.database.get_branch(&self.options.branch)?.would_detach_backup().await?))
     }
 
     async fn open_job(&mut self) -> Result<&WriteJob> {

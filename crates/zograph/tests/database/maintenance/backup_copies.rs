@@ -264,6 +264,47 @@ async fn a_commit_that_exceeds_a_limit_does_not_write_to_a_backup() {
     try_backup(&source, &destination).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_merge_in_a_copy_that_another_process_promotes_opens_no_job_of_a_dry_run() {
+    for promotion_delay in [None, Some(Duration::from_secs(2))] {
+        let (source, writer) = Cluster::create(1).await;
+        writer.fork("review", "main").await;
+        writer.commit_fragment("review", upsert_files("f", 3000, 1)).await;
+        writer.compact(json!({"branch": "review"})).await;
+        let (destination, copy) = open_backup(&source).await;
+        // This caches everything but the rows of `File`.
+        let dry_run = json!({"source": "review", "dry_run": true, "tables": ["Imports"]});
+        copy.database.merge_branch(parse(dry_run)).await.unwrap();
+        let other = destination.start_process();
+        if promotion_delay.is_none() {
+            other.commit("main", json!([])).await;
+        }
+        copy.fail_reads(Some(".parquet"));
+        let list_jobs = async {
+            sleep(promotion_delay.unwrap_or_default()).await;
+            other.commit("main", json!([])).await;
+            sleep(Duration::from_secs(7) - promotion_delay.unwrap_or_default()).await;
+            let jobs = other.database.list_jobs(Default::default()).await.unwrap().jobs;
+            copy.fail_reads(None);
+            jobs
+        };
+        let (outcome, jobs) = futures::join!(copy.merge("review", "main", "fail"), list_jobs);
+        assert!(jobs.iter().all(|job| !job.is_dry_run), "{jobs:?}");
+        outcome.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_verification_of_a_backup_fails_after_a_backward_step_of_the_clock() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    let job = copy.database.start_verification(Default::default()).await.unwrap();
+    let key = destination.list_keys("unlogged-jobs/").pop_first().unwrap();
+    destination.postdate_object(&key, Duration::from_secs(3600)).await;
+    let status = destination.start_process().database.get_job(job.job_id()).await.unwrap();
+    assert_eq!(status.error.unwrap().code, ErrorCode::Unavailable);
+}
+
 fn create_load(table: &str, csv: &'static str, expected_version: Option<u64>) -> LoadRequest {
     let input = Input::new("rows.csv", Source::Reader(Box::new(csv.as_bytes())));
     let content = LoadContent::Tables(vec![(table.to_owned(), input)], LoadOptions::default());

@@ -53,6 +53,8 @@ struct Connection {
 pub(super) struct Cluster {
     host: Arc<SeededHost>,
     pub(super) objects: Objects,
+    /// Added to the modification times of the store.
+    clock_offset_ms: Arc<AtomicU64>,
 }
 
 /// The objects of a store, by their keys within the namespace of its database.
@@ -214,11 +216,13 @@ impl Cluster {
     }
 
     fn from_host(host: Arc<SeededHost>) -> Self {
-        let clock = host.clone();
+        let (clock, offset_ms) = (host.clone(), Arc::new(AtomicU64::new(0)));
+        let clock_offset_ms = offset_ms.clone();
         // As on S3, modification times are whole seconds.
-        let objects =
-            Arc::new(MemoryBackend::new(move || clock.read_wall_clock_ms() / 1000 * 1000));
-        Self { host, objects: Objects(objects) }
+        let objects = Arc::new(MemoryBackend::new(move || {
+            (clock.read_wall_clock_ms() + offset_ms.load(Relaxed)) / 1000 * 1000
+        }));
+        Self { host, objects: Objects(objects), clock_offset_ms }
     }
 
     /// Returns a second store, with no object.
@@ -272,6 +276,13 @@ impl Cluster {
             harness: Harness { database: Database::new(store, NodeOptions::default()) },
             connection,
         }
+    }
+
+    /// Rewrites the object `key` as if the store's clock had been ahead by `offset` then.
+    pub(super) async fn postdate_object(&self, key: &str, offset: Duration) {
+        self.clock_offset_ms.store(offset.as_millis() as u64, Relaxed);
+        self.objects.put(key, self.objects.get(key).await.unwrap().bytes).await.unwrap();
+        self.clock_offset_ms.store(0, Relaxed);
     }
 
     pub(super) fn draw_below(&self, bound: u64) -> u64 {

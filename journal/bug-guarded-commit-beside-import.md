@@ -10,6 +10,9 @@ or old, which no serial order gives.
 **Fix.** The log marks a commit with `expected_version`, or with a precondition on a table that an import writes, and the import fails with `conflict`
 instead of skipping. `less_than` is exempt if the file then has that bound as its value, because the import compares generations itself.
 
+**Failed attempt.** The mark replaced the list of absent files, so the import created one that the commit had deleted. The list now stays
+(`a_large_import_creates_no_file_that_a_guarded_commit_has_deleted`).
+
 **Cost.** Mutations of a code graph's `File` are decoded twice. Such guarded commits fail a large import of their files, and guarded imports any
 pruning one of their repository.
 

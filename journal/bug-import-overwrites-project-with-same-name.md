@@ -13,13 +13,14 @@ has no files.
 
 **Failed attempts.** The first version replaced the root at each pruning import. A model tester reverted one, and the wrong project was then accepted.
 The second required `--repository` from both roots for ever, which refused the right project after that revert. Now the record is merged like the
-files: merges, reverts and restores carry it.
+files: merges, reverts and restores carry it. Its first version compared a partial merge with the wrong base, and erased the root at a revert of the
+first import (`a_partial_merge_or_a_revert_of_the_first_import_keeps_the_project_root`).
 
 **Files without a record.** Earlier releases and loads store no root. There an import without `--repository` is refused if it would prune over half
 of the files. Refusing every first import would be complete, but would stop each indexer at the upgrade.
 
 **What remains.** Such files are still overwritten by another project with mostly the same paths, or without `--prune`. Its index has the form of an
-edit of those files.
+edit of those files. If both sides of a merge have imported different roots, the record keeps one of them whichever files win.
 
 **Cost.** One more read for each import. A merge, revert or restore of a code graph reads its repositories' records twice. A commit that changes one,
 as each pruning import from a new checkout directory does, makes running jobs examine all concurrent rows once.

@@ -16,7 +16,7 @@ not reach merges, exports or the guards of commits. Neither was built.
 The first prune after an upgrade also reads the guards from the log entries of the latest 32 imports that wrote the repository's first 1,000 files.
 
 **What remains.** A plain `DELETE` deletes the row, as it asks. A column with another name that `file_values` lacks is unknown until the next guarded
-import if the files came from a load, or from a fork or merge by an earlier release. Nothing then tells it from a column such as a line count.
+import if the files came from a load, or from an earlier release and have since been forked, merged or updated. Nothing then tells it from a column such as a line count.
 
 **Failed attempt.** The first version relied on the recorded guards even for the name `generation`, and kept the values of required columns with a
 default. A model tester showed both.

@@ -61,8 +61,8 @@ impl CommitDetails {
         transaction.set_log_details(encode_row(&(ATTACHMENT_MARKER, attachment, self)));
     }
 
-    pub(crate) fn has_attachment(transaction: &Transaction) -> bool {
-        split_attachment(transaction.get_log_details()).0.is_some()
+    pub(crate) fn find_attachment(transaction: &Transaction) -> Option<&[u8]> {
+        split_attachment(transaction.get_log_details()).0
     }
 
     /// Gives the details that `transaction` already has this `attachment`.

@@ -89,14 +89,10 @@ impl State {
         self.translation.as_ref().map_or(&self.schema, |translation| &translation.stored_schema)
     }
 
-    /// Reads the records of the SCIP repositories in those tables that this state has and `source`
-    /// does not omit, with the IDs of `schema`.
-    pub(super) async fn read_repositories(&self, source: &Self) -> Result<RepositoryRecords> {
-        let tables = self.schema.list_tables().iter().filter(|it| !source.is_table_omitted(it.id));
-        let tables = Vec::from_iter(tables.filter_map(|table| {
-            let stored = self.get_stored_schema().find_table_by_id(self.get_stored_id(table.id))?;
-            Some([&**stored, table])
-        }));
+    /// Reads the records of the SCIP repositories in the table `id`, with the IDs of `schema`.
+    pub(super) async fn read_repositories(&self, id: TableId) -> Result<RepositoryRecords> {
+        let stored = self.get_stored_schema().find_table_by_id(self.get_stored_id(id));
+        let tables = Vec::from_iter(stored.zip(self.find_table(id)).map(|(a, b)| [&**a, b]));
         let transaction = zograph_commit::Transaction::read_only(self.snapshot.clone());
         RepositoryRecords::read_records(&transaction, &tables).await
     }

@@ -3,7 +3,7 @@
 //! An import writes only the rows that differ, and a later commit can write the same rows again. So
 //! the rows do not show which files were imported, and the log entry of each import lists them.
 //! Likewise, the deletion of an absent file changes no row, so its log entry lists the file. An empty list
-//! marks a commit that must not make an import skip a file: one that might have another outcome after the
+//! or key marks a commit that must not make an import skip a file: one that might have another outcome after the
 //! import, or whose token lacks rights on the import's tables.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,7 +178,11 @@ pub(super) async fn has_dependent_guard(
 
 /// Makes the log entry of `transaction` say that no import may skip a file for it.
 fn forbid_skipping(transaction: &mut Transaction) {
-    CommitDetails::replace_attachment(&encode_row(&Vec::<(TableId, Bytes)>::new()), transaction);
+    let attachment = CommitDetails::find_attachment(transaction);
+    let mut keys: Vec<(TableId, Bytes)> =
+        attachment.and_then(|row| decode_row("log entry", row).ok()).unwrap_or_default();
+    keys.extend(keys.first().map(|(table, _)| (*table, Bytes::new())));
+    CommitDetails::replace_attachment(&encode_row(&keys), transaction);
 }
 
 /// Stores the log details of the mutations `encoded_batch`. They list the absent files that those have
@@ -198,14 +202,6 @@ pub(crate) async fn attach_mutation_details(
     if ids.is_empty() {
         return Ok(());
     }
-    let MutationBatch { expected_version, preconditions, .. } =
-        MutationBatch::decode(encoded_batch)?;
-    for &id in &ids {
-        if has_dependent_guard(id, (expected_version, &preconditions), transaction).await? {
-            forbid_skipping(transaction);
-            return Ok(());
-        }
-    }
     if !keys.is_empty() {
         if Box::pin(transaction.count_write_jobs(1)).await? > 0 {
             let subjects = keys.iter().map(|(id, _)| *id).collect::<BTreeSet<_>>().into_iter();
@@ -213,6 +209,14 @@ pub(crate) async fn attach_mutation_details(
             transaction.put_setting(IMPORT_KEY_PREFIX.into(), Bytes::new(), subjects);
         }
         details.attach_with(&encode_row(&keys), transaction);
+    }
+    let MutationBatch { expected_version, preconditions, .. } =
+        MutationBatch::decode(encoded_batch)?;
+    for &id in &ids {
+        if has_dependent_guard(id, (expected_version, &preconditions), transaction).await? {
+            forbid_skipping(transaction);
+            return Ok(());
+        }
     }
     Ok(())
 }
@@ -226,7 +230,7 @@ pub(crate) async fn restrict_file_deletions(
 ) -> Result<()> {
     let (details, _) = CommitDetails::decode(transaction.get_log_details())?;
     let schema = Schema::read(transaction).await?;
-    let has_attachment = CommitDetails::has_attachment(transaction);
+    let has_attachment = CommitDetails::find_attachment(transaction).is_some();
     let is_changed = |table: &TableSchema| has_attachment || details.tables.contains(&table.name);
     let mut files = schema.list_tables().iter().filter(|it| is_file_table(it) && is_changed(it));
     let lacks_rights = files.any(|files| {
@@ -305,11 +309,12 @@ impl ConcurrentCommits {
                 let writer = match CommitDetails::decode_attachment(entry)? {
                     (CommitKind::Commit, None) => continue,
                     (CommitKind::Commit, Some(keys)) => {
-                        let keys: Vec<_> = decode_row("log entry", keys)?;
-                        if !keys.is_empty() {
+                        let keys: Vec<(TableId, Bytes)> = decode_row("log entry", keys)?;
+                        if keys.last().is_some_and(|(_, key)| !key.is_empty()) {
                             commits.add_deletions(entry.version, keys, scope);
                             continue;
                         }
+                        Self::check_unskippable_deletions(entry.version, &keys, scope)?;
                         Writer::Statement
                     }
                     (CommitKind::Load, None) => Writer::TableLoad,
@@ -327,6 +332,26 @@ impl ConcurrentCommits {
             }
         }
         Ok(commits)
+    }
+
+    /// Fails if the import would create one of the absent nodes `keys` that the commit `version` has
+    /// deleted, and for which it may skip no file.
+    fn check_unskippable_deletions(
+        version: u64,
+        keys: &[(TableId, Bytes)],
+        scope: &ImportScope,
+    ) -> Result<()> {
+        let is_created = |key| {
+            scope.contains_file(key) && !scope.must_overwrite(key) && !scope.kept_keys.contains(key)
+        };
+        if !keys.iter().any(|(table, key)| *table == scope.record.files && is_created(key)) {
+            return Ok(());
+        }
+        let message = format!(
+            "version {version} deleted a file of this import under a guard or with limited rights; \
+             run the import again with a new write_id"
+        );
+        Err(Error::new(ErrorCode::Conflict, message))
     }
 
     /// `keys` are the absent nodes that the commit `version` has deleted.

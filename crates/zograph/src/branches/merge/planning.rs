@@ -441,11 +441,19 @@ async fn list_repository_changes(
     MergeStates { base, source, target }: &MergeStates,
     is_adopting: bool,
 ) -> Result<RepositoryChanges> {
-    let records = if is_adopting { target } else { source }.read_repositories(source).await?;
-    Ok(records.list_changes(match base.list_states().first() {
-        Some(state) => state.read_repositories(source).await?,
-        None => Default::default(),
-    }))
+    let (side, mut changes) =
+        (if is_adopting { target } else { source }, RepositoryChanges::default());
+    for table in side.schema.list_tables() {
+        if table.find_column("repository").is_some() && !source.is_table_omitted(table.id) {
+            let old_records = match base.get_table_base(table.id).list_states().first() {
+                Some(state) => state.read_repositories(table.id).await?,
+                None => Default::default(),
+            };
+            changes
+                .append_changes(side.read_repositories(table.id).await?.list_changes(old_records));
+        }
+    }
+    Ok(changes)
 }
 
 /// Lists the names of the tables that only one of `schemas` has as they are.

@@ -113,6 +113,10 @@ impl RepositoryRecords {
 pub(crate) struct RepositoryChanges(Vec<(Bytes, Option<Origin>, RepositoryRecord)>);
 
 impl RepositoryChanges {
+    pub(crate) fn append_changes(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// Merges the changes into the records of `transaction`.
     #[boxed_future]
     pub(crate) async fn apply_changes(&self, transaction: &mut Transaction) -> Result<()> {
@@ -121,7 +125,10 @@ impl RepositoryChanges {
             record.generation_columns.extend(&changed.generation_columns);
             match &mut record.origin {
                 origin if changed.origin == *base || *origin == changed.origin => {}
-                Some(origin) if Some(&*origin) != base.as_ref() => origin.has_all_files = false,
+                // After a revert of the first import, the files of later ones remain.
+                Some(origin) if Some(&*origin) != base.as_ref() || changed.origin.is_none() => {
+                    origin.has_all_files = false
+                }
                 origin => origin.clone_from(&changed.origin),
             }
             record.write_record(transaction, key.clone()).await?;

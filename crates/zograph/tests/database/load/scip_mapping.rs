@@ -395,3 +395,29 @@ async fn an_index_without_documents_has_limits_on_its_name_and_root() {
         assert_error(&result.unwrap_err(), ErrorCode::LimitExceeded, &["4096 bytes"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_merge_or_a_revert_of_the_first_import_keeps_the_project_root() {
+    let tables =
+        ["File", "Symbol", "Defines", "References", "Calls", "Uses", "Contains", "Implements"];
+    for is_revert in [false, true] {
+        let database = Cluster::new(1).open_database().await;
+        import_documents(&database, vec![], false).await.unwrap();
+        database.create_branch(parse(json!({"branch": "fork"}))).await.unwrap();
+        let import_file = |root: &str, path: &str| {
+            let index = create_input("index.scip", encode_empty_file(root, path));
+            let content = LoadContent::Scip(index, parse(json!({})));
+            database.load(LoadRequest { content, ..Default::default() })
+        };
+        let version = import_file("/shop/server", "a.py").await.unwrap().version;
+        import_file("/shop/server", "b.py").await.unwrap();
+        if is_revert {
+            database.revert_commit(parse(json!({"version": version}))).await.unwrap();
+        } else {
+            let request = json!({"source": "fork", "tables": tables});
+            database.merge_branch(parse(request)).await.unwrap();
+        }
+        let error = import_file("/bank/server", "b.py").await.unwrap_err();
+        assert_error(&error, ErrorCode::InvalidRequest, &["/shop/server"]);
+    }
+}

@@ -1171,3 +1171,15 @@ async fn an_adopting_merge_keeps_the_generation_columns_of_its_target() {
     run_steps(&harness, &[create_import_step("a.py", 2, json!({"prune": true}))]).await;
     assert_error(harness.database.load(create_load(6)).await, ErrorCode::Conflict, "not less");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_large_import_creates_no_file_that_a_guarded_commit_has_deleted() {
+    let key = json!({"path": "repo/added.py"});
+    let guard = json!({"table": "File", "key": key, "exists": false});
+    let deletion = json!({"op": "delete", "table": "File", "key": key});
+    let steps = [Step::Commit(json!({"preconditions": [guard], "mutations": [deletion]}))];
+    for (path, expected) in [("added.py", CONFLICT), ("a.py", LoadLast)] {
+        let create_load = || create_generation(&[path], 5, json!({}), true);
+        assert_outcome(path, &list_code_setup(), create_load, &steps, expected).await;
+    }
+}

@@ -56,7 +56,9 @@ impl Router {
         {
             return reply;
         }
-        if self.peers.is_second_store_failing()
+        // An attempt that the local committer has received can still be finished by its successor.
+        if !may_have_effect.load(Relaxed)
+            && self.peers.is_second_store_failing()
             && let Err(error) = Box::pin(self.peers.wait_for_second_store(&stored.head)).await
         {
             return Reply::Declined(error);

@@ -75,3 +75,27 @@ fn a_denial_that_a_server_gets_reaches_the_message_of_its_write() {
         }
     }
 }
+
+/// The frame of the scenario checks that no write with a definite error has committed.
+#[test]
+fn a_denied_committer_refuses_no_write_that_its_successor_finishes() {
+    run_scenario(4, create_options(2), |session| async move {
+        let cluster = &session.cluster;
+        let deny_committer = async {
+            sleep(Duration::from_secs(3)).await;
+            let index = cluster.find_committer(zograph::MAIN_BRANCH).unwrap();
+            let process = cluster.get_server(index).process;
+            cluster.store.set_interceptor(move |request| {
+                let is_denied = request.process == process && request.key.starts_with("heads/");
+                is_denied.then_some(StoreFault::Deny)
+            });
+            sleep(Duration::from_millis(3500)).await;
+            cluster.store.clear_interceptor();
+            assert_ne!(cluster.find_committer(zograph::MAIN_BRANCH), Some(index));
+        };
+        futures::join!(
+            offer_load(&session, &[0, 1], Duration::from_millis(10), 800),
+            deny_committer
+        );
+    });
+}

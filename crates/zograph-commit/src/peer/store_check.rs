@@ -32,6 +32,9 @@ const MAX_READ_CHECKS_PER_S: u32 = 50;
 /// that fails is not preferred for as long.
 const WITNESS_DELAY: Duration = Duration::from_secs(1);
 
+/// The time between the calls of a denied process to its witnesses, so that about 40 answer in `WITNESS_DELAY`.
+const DENIED_CALL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// Few processes are witnesses, so their gets may be closer than those of all members.
 const MAX_WITNESS_SPACING: Duration = Duration::from_millis(20);
 
@@ -149,7 +152,8 @@ impl PeerClient {
             self.check_second_store(Some(head), 0, || self.list_witnesses(address)).await?;
         } else if let Err(error) = self.read_own_head().await {
             let denial_time = Instant::now();
-            let calls = self.ask_witnesses(self.list_witnesses(address), head, 0);
+            let calls =
+                self.ask_witnesses(self.list_witnesses(address), head, 0, DENIED_CALL_INTERVAL);
             if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
                 *last_denial = Some((denial_time, error.clone()));
                 return Err(error);
@@ -212,7 +216,8 @@ impl PeerClient {
         let check_remotely = async {
             sleep_until((start + WITNESS_DELAY).max(Instant::now() + self.get_peer_read_timeout()))
                 .await;
-            self.ask_witnesses(list_witnesses(), head?, sequence).await
+            self.ask_witnesses(list_witnesses(), head?, sequence, self.get_peer_read_timeout())
+                .await
         };
         tokio::select! {
             biased;
@@ -235,15 +240,15 @@ impl PeerClient {
         addresses.filter(|other| *other != address && !is_committer(other)).cloned().collect()
     }
 
-    /// Returns the first answer. A witness may have lost the store too, so each further one is asked a
-    /// little later.
+    /// Returns the first answer. A witness may have lost the store too, so each further one is asked
+    /// `delay` later.
     async fn ask_witnesses(
         &self,
         witnesses: Vec<String>,
         head: &Head,
         sequence: u64,
+        delay: Duration,
     ) -> Option<u64> {
-        let delay = self.get_peer_read_timeout();
         let calls = witnesses.into_iter().zip(0..).map(|(witness, index)| async move {
             sleep(delay * index).await;
             self.ask_witness(&witness, head, sequence).await

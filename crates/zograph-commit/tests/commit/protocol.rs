@@ -170,6 +170,28 @@ async fn senders_that_the_store_denies_forward_writes_while_a_witness_answers() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_denied_sender_finds_the_only_witness_among_twenty_nodes() -> Result<()> {
+    for witness in 2..20 {
+        let cluster = start_cluster(20, true).await?;
+        cluster.join_members().await;
+        run_increments(&cluster, 0..2, 20.0, 8, 1).await?;
+        for index in (1..20).filter(|index| *index != witness) {
+            cluster.fail_gets(index, "heads/", StoreError::denied("injected 403"));
+        }
+        let sender = cluster.get_main(1)?;
+        let send_writes = async {
+            for index in 0..3 {
+                sleep(Duration::from_millis(400)).await;
+                sender.write(create_write(&format!("w{index}"), "add k")).await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(send_writes, run_increments(&cluster, 0..1, 2.0, 30, 1))?;
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_through_the_store_to_a_failed_committer() -> Result<()> {
     let cluster = start_cluster(40, true).await?;
     let fault = async {

@@ -82,6 +82,8 @@ pub(crate) struct Committer {
     had_store_senders: bool,
     /// Whether this process has the role although its last committer had a fault of the store.
     pub(crate) follows_store_fault: AtomicBool,
+    /// Whether no new swap starts, because a replica has been asked to take over.
+    are_swaps_paused: AtomicBool,
     quiet: QuietState,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
@@ -143,6 +145,7 @@ impl Committer {
             is_sparse,
             had_store_senders: stored.head.has_replies(),
             follows_store_fault: AtomicBool::new(false),
+            are_swaps_paused: AtomicBool::new(false),
             quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(
                 context.tables.memory(),
@@ -398,6 +401,11 @@ impl Committer {
     /// Stops accepting requests. The publisher gives up the role after answering the others.
     pub(crate) fn begin_release(&self) {
         self.attempts.lock().close();
+        self.publisher_wakeup.notify_one();
+    }
+
+    pub(crate) fn set_swaps_paused(&self, is_paused: bool) {
+        self.are_swaps_paused.store(is_paused, Ordering::Relaxed);
         self.publisher_wakeup.notify_one();
     }
 

@@ -4,6 +4,7 @@
 //! *confirms* the intents that are known to be durable, and names no others.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -143,7 +144,7 @@ impl Publisher {
     fn start_requests(&mut self, now: Instant) -> Instant {
         let next_put = self.pipeline.start_puts(now);
         let is_swap_due = match self.swaps.get_round_start() {
-            None => self.is_swap_needed(now),
+            None => !self.committer.are_swaps_paused.load(Relaxed) && self.is_swap_needed(now),
             Some(_) => {
                 if !self.is_round_urgent && self.is_urgent() {
                     self.is_round_urgent = true;

@@ -173,7 +173,7 @@ fn a_paused_or_crashed_replica_delays_few_writes() {
 
 /// Makes the first replica's gets of everything but heads fail, and requires that the writes of another
 /// server commit from 10 s later on. With `is_loaded`, that replica has loaded the branch before.
-fn check_committer_without_gets(fault: StoreFault, is_loaded: bool) {
+fn check_committer_without_gets(fault: StoreFault, is_loaded: bool, writes_per_s: u32) {
     // In one zone, the shared cache would hide the fault from most reads.
     let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
     run_on_cold_cluster(options, move |cluster| async move {
@@ -199,11 +199,14 @@ fn check_committer_without_gets(fault: StoreFault, is_loaded: bool) {
             (request.process == process && is_get).then_some(fault)
         });
         let send_write = async |write_index: u32| {
-            sleep(Duration::from_millis(200) * write_index).await;
-            update_file(&sender, write_index * 79).await
+            sleep(Duration::from_secs(1) * write_index / writes_per_s).await;
+            update_file(&sender, write_index * 79 % FILE_COUNT).await
         };
-        let error_codes = join_all((0..100).map(send_write)).await;
-        assert_eq!(error_codes[50..], [None; 50], "{fault:?}: {error_codes:?}");
+        let error_codes = join_all((0..20 * writes_per_s).map(send_write)).await;
+        assert!(
+            error_codes[10 * writes_per_s as usize..].iter().all(Option::is_none),
+            "{fault:?}: {error_codes:?}"
+        );
         assert_ne!(cluster.find_committer(branch), Some(index), "{fault:?}");
     });
 }
@@ -211,13 +214,14 @@ fn check_committer_without_gets(fault: StoreFault, is_loaded: bool) {
 #[test]
 fn a_committer_that_alone_cannot_read_files_passes_its_role_on() {
     for fault in [StoreFault::Deny, StoreFault::Fail] {
-        check_committer_without_gets(fault, true);
+        // At the higher rate, the swaps that publish the refusals leave no gap for a takeover.
+        [5, 40].into_iter().for_each(|rate| check_committer_without_gets(fault, true, rate));
     }
 }
 
 #[test]
 fn a_first_replica_that_cannot_load_the_branch_leaves_the_role_to_another() {
     for fault in [StoreFault::Deny, StoreFault::Fail] {
-        check_committer_without_gets(fault, false);
+        check_committer_without_gets(fault, false, 5);
     }
 }

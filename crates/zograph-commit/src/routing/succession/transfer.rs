@@ -59,12 +59,26 @@ impl Router {
             let call = self.peers.call_peer(address, Lane::Commits, &stored.head, request);
             timeout(STALL_TIMEOUT, call).await.ok()?.ok()
         };
-        let response = call_replica(PeerRequest::CheckStore { sequence: 0 }).await;
-        let stored =
-            get_head().filter(|_| matches!(response, Some(PeerResponse::StoreSequence(_))))?;
-        let (bytes, etag) = (stored.bytes.clone(), stored.etag.clone());
-        // The new committer announces its head.
-        call_replica(PeerRequest::ClaimRole { bytes, etag }).await.map(drop)
+        let offer_role = async || {
+            let stored = get_head()?;
+            let (bytes, etag) = (stored.bytes.clone(), stored.etag.clone());
+            // The new committer announces its head.
+            call_replica(PeerRequest::ClaimRole { bytes, etag }).await
+        };
+        let PeerResponse::StoreSequence(_) =
+            call_replica(PeerRequest::CheckStore { sequence: 0 }).await?
+        else {
+            return None;
+        };
+        let PeerResponse::Head(Some((bytes, etag))) = offer_role().await? else { return None };
+        self.heads.observe_head_object(bytes, etag, 0).ok()?;
+        get_head()?;
+        // The replica has lost to a swap of this committer, such as the one that publishes the refusal.
+        committer.set_swaps_paused(true);
+        sleep((self.scope.estimate_put_latency() * 2).min(POLL_INTERVAL)).await;
+        let response = offer_role().await;
+        committer.set_swaps_paused(false);
+        response.map(drop)
     }
 }
 

@@ -131,12 +131,6 @@ impl SharedBatch {
     }
 }
 
-impl UnconfirmedBatch {
-    fn estimate_max_record_bytes(&self) -> usize {
-        self.shared.batch.records.iter().map(Record::estimate_bytes).max().unwrap_or(0)
-    }
-}
-
 impl StartedIntent {
     /// Whether the intent holds the record after `position`.
     fn extends(&self, position: u64) -> bool {
@@ -338,35 +332,44 @@ impl IntentPipeline {
         (self.batches[index].space_errors.len() >= MAX_SPACE_ERROR_COUNT).then_some(index)
     }
 
-    /// Whether a large record explains why the store has no space for the batch at `index`.
-    pub(super) fn has_large_record(&self, index: usize) -> bool {
-        SizeClass::from_payload_bytes(self.batches[index].estimate_max_record_bytes())
-            == SizeClass::Large
+    /// The batches that were part of a put without space. An intent repeats earlier batches, so the
+    /// first need not be the cause.
+    fn list_failed_batches(&self) -> impl Iterator<Item = &UnconfirmedBatch> {
+        self.batches.iter().filter(|batch| !batch.space_errors.is_empty())
     }
 
-    /// Refuses the largest requests of the unstorable batch, which the next epoch would otherwise get
-    /// again. Small ones are first left to another process, since the fault may be this one's. The
-    /// epoch must have ended with a vacancy, which no later intent follows.
+    fn estimate_max_failed_record_bytes(&self) -> usize {
+        let records = self.list_failed_batches().flat_map(|batch| &batch.shared.batch.records);
+        records.map(Record::estimate_bytes).max().unwrap_or(0)
+    }
+
+    /// Whether a large record explains why the store has no space for a batch.
+    pub(super) fn has_large_failed_record(&self) -> bool {
+        SizeClass::from_payload_bytes(self.estimate_max_failed_record_bytes()) == SizeClass::Large
+    }
+
+    /// Refuses the largest requests of the batches without space, which the next epoch would otherwise
+    /// get again. Small ones are first left to another process, since the fault may be this one's. The
+    /// epoch must have ended with a vacancy, and the published batches must have been taken.
     pub(super) fn decline_unstorable_batch(&mut self) {
-        let Some(index) = self.find_unstorable_batch() else { return };
-        if !self.has_large_record(index) && !self.committer.follows_store_fault.load(Relaxed) {
+        if !self.has_large_failed_record() && !self.committer.follows_store_fault.load(Relaxed) {
             return;
         }
-        let batch = &self.batches[index];
-        let Batch { previous_position, records } = &batch.shared.batch;
-        let min_bytes = batch.estimate_max_record_bytes() / 2;
-        let error = Error::from(batch.space_errors[0].clone());
-        let replies =
-            batch.replies.iter().zip(&batch.reply_positions).filter_map(|((id, _), position)| {
+        let (min_bytes, mut replies) = (self.estimate_max_failed_record_bytes() / 2, Vec::new());
+        for batch in self.list_failed_batches() {
+            let Batch { previous_position, records } = &batch.shared.batch;
+            let error = Error::from(batch.space_errors[0].clone());
+            for ((id, _), position) in batch.replies.iter().zip(&batch.reply_positions) {
                 let record = &records[(position - previous_position - 1) as usize];
                 // The evaluation of a commit has found no earlier one with its write ID.
                 let reply = match record.commit {
                     Some(_) => Reply::Decided(Err(error.clone())),
                     None => Reply::Declined(error.clone()),
                 };
-                (record.estimate_bytes() >= min_bytes).then_some((*id, reply))
-            });
-        send_replies(&self.committer, replies.collect());
+                replies.extend((record.estimate_bytes() >= min_bytes).then_some((*id, reply)));
+            }
+        }
+        send_replies(&self.committer, replies);
     }
 
     pub(super) fn record_put(&mut self, number: u64, result: Result<(), StoreError>) {

@@ -195,8 +195,8 @@ impl Publisher {
             self.next.role = Role::Vacant { is_contended: self.committer.is_contended() };
             return true;
         }
-        if let Some(index) = self.pipeline.find_unstorable_batch() {
-            if !self.pipeline.has_large_record(index) {
+        if self.pipeline.find_unstorable_batch().is_some() {
+            if !self.pipeline.has_large_failed_record() {
                 self.committer.store_faults.notify_one();
             }
             // Every later record needs that batch, so only a new epoch can commit.

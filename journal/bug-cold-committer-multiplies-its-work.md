@@ -38,6 +38,22 @@ The last row also lacked the senders' reaction to copies during a stall. That wa
 `twofold-overload` missed its limit with 0 of 8 seeds before, 4 with four replicas, and 0 with the queue's 3 s. Its result follows the second in which a deferred checkpoint starts.
 It has no cold reads, so the last fix has no effect there. `tenfold-overload` is bound by [the cost of refusals](work-queues.md#ten-times-the-ceiling), and was not attempted.
 
+### Real processes
+
+Three alternating runs of `zograph-bench commits --retry-timeout 5` on 32 cores, from empty caches and without LTO. Both builds have the read admission of `d45d1a47` with its first fixes.
+The host withheld CPU time, most in the first pair and on the whole more before (350, 103 and 70 core-seconds) than after (155, 4 and 30), which favours the second column.
+
+| Case | Before | After |
+|---|---|---|
+| A step to 40,000/s through 16 servers: p99, ms; refusals | 5,281, 1,848, 379; 81,682, 22,214, 0 | 290, 274, 642; none |
+| 3,000/s and 2,000 reads/s, 400 servers, an eighth of the graph and of the cache: commits a second | 288, 1,793, 884 | 202, 2,986, 2,986 |
+| 1,000/s and 2,000 reads/s on four cores, 16 servers with 8 MiB: p50, ms | 7,740, 6,764, 1,191 | 4,637, 644, 3,247 |
+| The same through 4 servers with 32 MiB | 218, 171, 122 | 176, 133, 174 |
+| 100/s and 3,000 reads/s on two cores, 16 servers: p50, ms | 12,994, 12,281, 6,577 | 9,907, 6,905, 7,915 |
+| The same through 4 servers | 2,156, 1,076, 192 | 950, 478, 257 |
+
+**What remains.** A cold start beside reads still overloads servers that have no cores to spare. The full graph was not measured.
+
 **Cost.** A branch's delegated reads have half as many servers. A successor that is appointed during an overload stays cold until that ends.
 
 **Tests.** `branch_recovers_from_a_failover_under_early_resends` and `failover_is_fast_after_the_loss_of_the_three_busiest_servers`, on eight seeds each;

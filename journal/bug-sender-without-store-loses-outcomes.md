@@ -11,9 +11,14 @@
 **Fix.** If the store has denied its last get of the head, or a reply has waited 1 s for its check, a server first repeats that check, once for all writes of the branch.
 After a denial without a witness it answers `store_denied` at once. During an outage the write waits unsent, and gets `unavailable` at its timeout.
 
+**Faults of the first fix.** The simulator found a refusal that rested on a denial from before its request; only the writes that were waiting now share one. A tester found two more.
+A denied committer refused its own clients' writes when its epoch ended, although its successor had finished them, so the check now applies only to a write that has never left.
+And only about eight witnesses were asked within the second; now about 40 are.
+
 **What remains.** The writes that leave before the server has noticed the loss end in `outcome_unknown`; a resend through another server gets their result. A get before every forwarded write
 would narrow that to the duration of a commit, for one more round trip in each. It was not built.
 
 **Cost.** Such a server commits nothing on a branch that pauses. A denied server that has a witness asks it once more for a write after a pause.
 
-**Tests.** `a_sender_that_cannot_confirm_a_reply_refuses_writes_before_they_commit`, `senders_that_the_store_denies_forward_writes_while_a_witness_answers`.
+**Tests.** `a_sender_that_cannot_confirm_a_reply_refuses_writes_before_they_commit`, `senders_that_the_store_denies_forward_writes_while_a_witness_answers`,
+`a_denied_committer_refuses_no_write_that_its_successor_finishes`, `a_denied_sender_finds_the_only_witness_among_twenty_nodes`.

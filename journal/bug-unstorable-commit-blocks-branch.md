@@ -15,6 +15,7 @@ then refuses the largest requests of that batch with `unavailable`. No claim of 
 A third tester found that the first form of this ended about 100 epochs in 30 s. It refused the whole batch, and only as an attempt, so a sender that had met the end of an epoch repeated the
 commit for 22 s. The refusal of a commit is now a decision, since its evaluation has looked for its write ID. If no record of the batch exceeds 32 KiB, the fault may be one server's:
 that server [avoids the role](bug-committer-without-reads-keeps-role.md), and refuses the batch only if it gets the role back nevertheless.
+Those records are looked for in every batch of a failed put. Judging the first alone took a small batch that an intent had repeated for such a fault, and 121 of 600 small commits failed.
 
 **Cost.** Each such commit ends an epoch. On a full store, a small commit ends one epoch for each candidate for the role before it is refused.
 

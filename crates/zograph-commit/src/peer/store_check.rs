@@ -47,7 +47,7 @@ pub(super) struct StoreCheck {
     next_own_read_at: Mutex<Option<Instant>>,
     witness_failed_at: Mutex<Option<Instant>>,
     confirmations: Mutex<Confirmations>,
-    /// The last error of `wait_for_second_store`, which the writes that were then waiting share.
+    /// The start and error of the last denied read of `wait_for_second_store`. Earlier writes share it.
     last_denial: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
 
@@ -148,14 +148,14 @@ impl PeerClient {
         if let Some((_, error)) = last_denial.as_ref().filter(|(time, _)| *time >= start) {
             return Err(error.clone());
         }
+        let read_start = Instant::now();
         if !self.heads.is_denied() {
             self.check_second_store(Some(head), 0, || self.list_witnesses(address)).await?;
         } else if let Err(error) = self.read_own_head().await {
-            let denial_time = Instant::now();
             let calls =
                 self.ask_witnesses(self.list_witnesses(address), head, 0, DENIED_CALL_INTERVAL);
             if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
-                *last_denial = Some((denial_time, error.clone()));
+                *last_denial = Some((read_start, error.clone()));
                 return Err(error);
             }
         }

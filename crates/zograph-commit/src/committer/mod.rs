@@ -39,7 +39,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use zograph_store::{CommitterTimes, Priority, QueueLimits, StoreError, WorkContext, WorkQueue};
 
 pub(crate) use quiet::{Speculation, starts_quiet_epoch};
@@ -70,6 +70,11 @@ use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
 
 /// The time for all evaluations of one request. It leaves its sender time to learn the outcome.
 const EVALUATION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Reads that have taken this long while the store fails requests are a fault. Most brownouts end sooner,
+/// and the retries of a get later.
+const MAX_FAILING_READ_DURATION: Duration = Duration::from_secs(7);
+const READ_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Committer {
     scope: BranchScope,
@@ -407,6 +412,25 @@ impl Committer {
     pub(crate) fn set_swaps_paused(&self, is_paused: bool) {
         self.are_swaps_paused.store(is_paused, Ordering::Relaxed);
         self.publisher_wakeup.notify_one();
+    }
+
+    /// Runs `reads`, and reports a fault of the store if they exceed `MAX_FAILING_READ_DURATION`.
+    async fn monitor_reads<T>(&self, reads: impl Future<Output = T>) -> T {
+        let report_faults = async {
+            sleep(MAX_FAILING_READ_DURATION).await;
+            loop {
+                self.report_store_fault(
+                    ErrorCode::Unavailable,
+                    Instant::now() - READ_CHECK_INTERVAL,
+                );
+                sleep(READ_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = reads => result,
+            result = report_faults => result,
+        }
     }
 
     /// Notifies `store_faults` if a failed request of the store since `start` can explain an error with `code`.

@@ -387,7 +387,8 @@ impl Committer {
     }
 
     async fn finish_evaluation(self: Arc<Self>, queued: QueuedRequest, mut evaluating: Evaluating) {
-        let evaluation = poll_fn(|context| evaluating.poll_light(context)).await;
+        let evaluation =
+            self.monitor_reads(poll_fn(|context| evaluating.poll_light(context))).await;
         let cold_permit = evaluating.cold_permit.take();
         if let Some(evaluation) = evaluation {
             let _ = self.light_inputs.send(Input::Evaluated(queued, evaluation)).await;

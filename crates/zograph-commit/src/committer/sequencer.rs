@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Committer;
 use super::evaluation::{Evaluation, QueuedRequest};
@@ -32,10 +32,6 @@ const MAX_UNRESERVED_LOSSES: u32 = 3;
 
 /// The writes that were in flight during a takeover have arrived within this time.
 const FIRST_SWAP_LIFETIME: Duration = Duration::from_secs(1);
-
-/// About the time in which one get exhausts its retries.
-const MAX_FAILING_LOAD_DURATION: Duration = Duration::from_secs(7);
-const LOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every input is the large variant")]
 pub(super) enum Input {
@@ -130,19 +126,7 @@ pub(super) async fn run_sequencer(
 async fn load_state(committer: &Committer, stored: Arc<StoredHead>) -> Option<Snapshot> {
     let start = Instant::now();
     // A failing load can wait behind others of this process, each of which exhausts its retries.
-    let report_failing_load = async {
-        sleep(MAX_FAILING_LOAD_DURATION - LOAD_CHECK_INTERVAL).await;
-        loop {
-            sleep(LOAD_CHECK_INTERVAL).await;
-            committer
-                .report_store_fault(ErrorCode::Unavailable, Instant::now() - LOAD_CHECK_INTERVAL);
-        }
-    };
-    let result = tokio::select! {
-        biased;
-        result = committer.view.take_state(stored) => result,
-        result = report_failing_load => result,
-    };
+    let result = committer.monitor_reads(committer.view.take_state(stored)).await;
     let mut error = match result {
         Ok(_) if *committer.has_ended.borrow() => {
             // The epoch ended on another thread before the view was handed over.

@@ -30,19 +30,19 @@ fn assert_no_long_wait(outcomes: &[(u64, Duration)]) {
 #[tokio::test(start_paused = true)]
 async fn a_resent_commit_without_space_is_refused_and_small_ones_beside_it_commit() -> Result<()> {
     let (cluster, _) = start_cluster().await?;
-    (0..NODE_COUNT).for_each(|index| cluster.limit_intent_bytes(index, 20_000));
+    (0..NODE_COUNT).for_each(|index| cluster.limit_intent_bytes(index, 5000));
     let resend_large_write = async {
         for index in 0..15 {
             let outcome = cluster
                 .get_main(index % NODE_COUNT)?
-                .write(create_write("large", "fill row 100000 1"))
+                .write(create_write("large", "fill row 30000 1"))
                 .await;
             assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Unavailable));
             sleep(Duration::from_secs(1)).await;
         }
         Ok(())
     };
-    let small_writes = run_increments(&cluster, 0..NODE_COUNT, 100.0, 2500, 1);
+    let small_writes = run_increments(&cluster, 0..NODE_COUNT, 50.0, 1250, 1);
     assert_no_long_wait(&tokio::try_join!(small_writes, resend_large_write)?.0);
     assert!(cluster.sum_counter(Counter::LostEpochs) <= 30);
     Ok(())

@@ -1,7 +1,7 @@
 //! What is known about an expression's value before the query runs.
 
 use crate::catalog::TableSet;
-use crate::value::{Domain, Value};
+use crate::value::Value;
 
 /// A static type. Every type includes null.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -144,20 +144,6 @@ impl Type {
             Self::Column(class) => Some(*class),
             Self::List(element) => element.get_column_class(),
             _ => None,
-        }
-    }
-
-    /// Returns false if no value of this type, and none within it, has a domain that `is_match`
-    /// accepts. [`Domain::Instant`] stands for all string-encoded domains.
-    pub(crate) fn may_hold_domain(&self, is_match: &impl Fn(Domain) -> bool) -> bool {
-        match self {
-            Self::String | Self::Column(ColumnClass::String) => is_match(Domain::String),
-            Self::Column(ColumnClass::StringEncoded) => is_match(Domain::Instant),
-            Self::Any | Self::Map | Self::Column(ColumnClass::Mixed) => {
-                is_match(Domain::String) || is_match(Domain::Instant)
-            }
-            Self::List(element) => element.may_hold_domain(is_match),
-            _ => false,
         }
     }
 

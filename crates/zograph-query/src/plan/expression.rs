@@ -7,7 +7,7 @@ use crate::catalog::TableSet;
 use crate::function::{Function, Implementation};
 use crate::parse::ast::{BinaryOperator, Quantifier, Span, SubqueryKind};
 use crate::types::Type;
-use crate::value::{Coercion, Domain, Value};
+use crate::value::{Coercion, Value};
 
 #[derive(Clone)]
 pub(crate) struct Expression {
@@ -89,14 +89,6 @@ pub(crate) enum Operation {
     Disjoint,
 }
 
-fn holds_domain(value: &Value, is_match: &impl Fn(Domain) -> bool) -> bool {
-    match value {
-        Value::List(list) => list.iter().any(|it| holds_domain(it, is_match)),
-        Value::Map(_) => Type::Map.may_hold_domain(is_match),
-        scalar => is_match(Domain::from_value(scalar)),
-    }
-}
-
 impl Expression {
     pub(crate) fn new(kind: Kind, operands: Vec<Self>, value_type: Type, span: Span) -> Self {
         Self { kind, operands, value_type, span }
@@ -128,34 +120,17 @@ impl Expression {
     /// Returns the rules for comparing this expression, on the left, with `right`.
     pub(crate) fn select_coercion(&self, right: &Self) -> Coercion {
         let mut coercion = Coercion::new(&self.value_type, &right.value_type);
+        // No static type describes the dates and durations that functions return.
         for (side, [own, other]) in [[self, right], [right, self]].into_iter().enumerate() {
-            coercion.may_parse_strings[side] = coercion.converts_strings[side]
-                && own.may_hold_domain(&|domain| domain == Domain::String)
-                && other.may_hold_domain(&Domain::is_string_encoded);
+            coercion.may_parse_strings[side] |=
+                own.value_type == Type::String && other.is_temporal_call();
         }
         coercion
     }
 
-    /// Returns false if neither the value nor any value within it can have a domain that `is_match`
-    /// accepts. It distinguishes only strings and string-encoded types from the others.
-    fn may_hold_domain(&self, is_match: &impl Fn(Domain) -> bool) -> bool {
-        let has_matching_operand = || self.operands.iter().any(|it| it.may_hold_domain(is_match));
-        match (&self.kind, &self.value_type) {
-            (Kind::Literal(value), _) => holds_domain(value, is_match),
-            // A column of numbers or booleans has no column class.
-            (Kind::Strict(Operation::Property(_)), Type::Any)
-                if matches!(self.operands[0].value_type, Type::Node(_) | Type::Relationship(_)) =>
-            {
-                false
-            }
-            (Kind::Strict(Operation::List | Operation::Map(_)) | Kind::Coalesce, _) => {
-                has_matching_operand()
-            }
-            (Kind::Strict(Operation::Binary(_) | Operation::Negate), Type::Any) => {
-                has_matching_operand()
-            }
-            (_, value_type) => value_type.may_hold_domain(is_match),
-        }
+    fn is_temporal_call(&self) -> bool {
+        matches!(self.kind, Kind::Strict(Operation::Call(function))
+            if function.name.starts_with("date") || function.name.starts_with("duration"))
     }
 
     pub(crate) fn get_slot(&self) -> Option<Slot> {

@@ -101,13 +101,13 @@ impl Coercion {
             !matches!(classes[side], Some(String | Mixed))
                 || classes[1 - side] == Some(StringEncoded)
         });
+        let may_parse_strings = [0, 1].map(|side| {
+            matches!(classes[1 - side], Some(StringEncoded | Mixed))
+                && classes[side] != Some(StringEncoded)
+                && converts_strings[side]
+        });
         let is_strict = !classes.contains(&Some(Mixed));
-        Self {
-            converts_strings,
-            may_parse_strings: converts_strings,
-            is_strict,
-            is_ordering: false,
-        }
+        Self { converts_strings, may_parse_strings, is_strict, is_ordering: false }
     }
 
     /// Returns the rules for `<`, `<=`, `>` and `>=` on the same operands.

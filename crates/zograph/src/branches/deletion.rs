@@ -171,7 +171,7 @@ impl Database {
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
         let mut holders = Vec::from_iter(self.open_merge_target(MAIN_BRANCH, targets).await?);
         for main in &holders {
-            if self.has_diverged(&state, main, branch).await? {
+            if self.has_diverged_from_main(&state, main).await? {
                 return Err(create_unmerged_error(&state));
             }
         }
@@ -303,6 +303,21 @@ impl Database {
             _ => None,
         });
         Ok(holders.collect())
+    }
+
+    /// Whether a restore has reused versions of `deleted`, of its origin or of `main`, which the
+    /// comparison of their ancestries would take for common commits.
+    async fn has_diverged_from_main(&self, deleted: &State, main: &State) -> Result<bool> {
+        // The lost commit of an earlier branch with the same name does not matter.
+        let was_merged = deleted.to_ancestor().0.find_ancestor(&main.snapshot).await?.is_some();
+        let source = if was_merged { &deleted.revision.branch } else { MAIN_BRANCH };
+        if self.has_diverged(deleted, main, source).await? {
+            return Ok(true);
+        }
+        let origin = deleted.lineage.origin.as_ref().map(|origin| &*origin.revision.branch);
+        let Some(origin) = origin.filter(|&name| name != MAIN_BRANCH) else { return Ok(false) };
+        Ok(self.has_lost_ancestor(main, origin).await?
+            || self.has_lost_ancestor(deleted, origin).await?)
     }
 
     /// Whether a restore has given versions that `deleted` and `target` share to other commits: those

@@ -458,3 +458,70 @@ async fn a_commit_is_not_merged_because_a_restore_has_given_its_version_to_anoth
         assert_eq!(outcome, Err(ErrorCode::Conflict), "{restored} is restored beside {other}");
     }
 }
+
+/// Returns a process after `agent` was merged into `main`, restored, and given another version 2.
+async fn restore_merged_branch() -> Database {
+    let (store, old, _) = create_copied_database().await;
+    send_call(&old, "create_branch", json!({"branch": "agent"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let key = format_head_key("agent");
+    let head = store.copy_objects()[&key].clone();
+    insert_row(&old, "agent", "lost").await.unwrap();
+    send_call(&old, "merge_branch", json!({"source": "agent"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.insert(key, head);
+    store.replace_objects(&objects).await;
+    let new = store.start_process();
+    insert_row(&new, "agent", "later").await.unwrap();
+    new
+}
+
+/// Returns whether a checked deletion removes the last of `fork_count` nested forks of `agent`.
+async fn delete_forks_of_restored_branch(fork_count: usize) -> bool {
+    let (database, mut source) = (restore_merged_branch().await, "agent".to_owned());
+    for index in 0..fork_count {
+        let branch = format!("child-{index}");
+        let request = json!({"branch": branch, "source": source});
+        send_call(&database, "create_branch", request).await.unwrap();
+        send_call(&database, "delete_branch", json!({"branch": source})).await.unwrap();
+        source = branch;
+    }
+    match send_call(&database, "delete_branch", json!({"branch": source, "force": false})).await {
+        Err(error) if error.code == ErrorCode::Conflict => false,
+        outcome => outcome.map(|_| true).unwrap(),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_with_the_last_copy_of_a_restored_branch_is_unmerged() {
+    assert!(!delete_forks_of_restored_branch(1).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last copy of a commit is deleted")]
+async fn a_fork_of_a_fork_with_the_last_copy_of_a_restored_branch_is_unmerged() {
+    assert!(!delete_forks_of_restored_branch(2).await, "the last copy of a commit is deleted");
+}
+
+async fn reuse_name_of_restored_branch() -> Database {
+    let database = restore_merged_branch().await;
+    for method in ["delete_branch", "create_branch"] {
+        send_call(&database, method, json!({"branch": "agent"})).await.unwrap();
+    }
+    database
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_branch_with_the_name_of_a_restored_one_needs_no_force() {
+    let request = json!({"branch": "agent", "force": false});
+    send_call(&reuse_name_of_restored_branch().await, "delete_branch", request).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "left this branch behind")]
+async fn a_later_branch_with_the_name_of_a_restored_one_can_be_merged() {
+    let database = reuse_name_of_restored_branch().await;
+    insert_row(&database, "agent", "new").await.unwrap();
+    send_call(&database, "merge_branch", json!({"source": "agent"})).await.unwrap();
+}

@@ -8,6 +8,6 @@ The standby was running and reading the head, and made no probe put and no swap.
 **Cause.** The standby's link showed no silence for 0.7 s after the pause. `Link::record_response` ends the silence at any response, also while a heartbeat call is pending, and the
 next call starts only at that one's timeout of 0.8 s. The silence is from a log; the response that ended it was not identified.
 
-**Open.** No fix was tried. Proposed: `receive_heartbeats` calls `Link::record_call` at each `HEARTBEAT_INTERVAL` while its call is pending.
+**Fix.** A successor always has a call for a heartbeat pending, so each of its checks starts the silence if none is running.
 
-**Test.** `pause_of_the_committer_delays_requests_briefly`, an expected failure.
+**Test.** `pause_of_the_committer_delays_requests_briefly`, with its original seed and limit.

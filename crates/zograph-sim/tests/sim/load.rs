@@ -91,9 +91,8 @@ fn kill_of_the_committer_delays_requests_briefly() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn pause_of_the_committer_delays_requests_briefly() {
-    check_known_issue(CommitterPause, false, 1, &["p100 of Commit in"]);
+    check_scenario(CommitterPause);
 }
 
 #[test]

@@ -224,7 +224,10 @@ impl<'a> Observer<'a> {
     }
 
     fn is_heartbeat_late(&self) -> bool {
-        let (link, now) = (self.router.peers.get_link(self.head.epoch), Instant::now());
+        let (peers, now) = (&self.router.peers, Instant::now());
+        // A call for a heartbeat is always pending, also after the response to another call.
+        peers.update_link(self.head.epoch, |link| link.record_call(now));
+        let link = peers.get_link(self.head.epoch);
         link.is_refused || link.get_silence(now) >= get_heartbeat_timeout(&link, now) / 2
     }
 

@@ -30,6 +30,7 @@ pub(crate) async fn handle_request(
                 // A replica need not have used the branch before.
                 PeerRequest::Appoint { .. }
                 | PeerRequest::ClaimRole { .. }
+                | PeerRequest::CheckFiles
                 | PeerRequest::CheckStore { .. } => {
                     Box::pin(open_branch(branch, database_id)).await
                 }
@@ -80,6 +81,14 @@ async fn answer_request(
         PeerRequest::CheckStore { sequence } => PeerResponse::StoreSequence(
             Box::pin(branch.0.peers.check_own_store(epoch, sequence, true)).await?,
         ),
+        PeerRequest::CheckFiles => {
+            let sequence = Box::pin(branch.0.peers.check_own_store(epoch, 0, true)).await?;
+            let stored = branch.0.heads.get_latest();
+            if let Some(checkpoint) = stored.and_then(|it| it.head.state.control.checkpoint) {
+                branch.store().get_range(&checkpoint.file.to_key(), 0..1).await?;
+            }
+            PeerResponse::StoreSequence(sequence)
+        }
         request => return answer_as_committer(branch, epoch, request).await,
     })
 }
@@ -178,6 +187,7 @@ async fn answer_as_committer(
         PeerRequest::Appoint { .. }
         | PeerRequest::ClaimRole { .. }
         | PeerRequest::CheckStore { .. }
+        | PeerRequest::CheckFiles
         | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })
 }

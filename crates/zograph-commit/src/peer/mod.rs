@@ -107,6 +107,8 @@ pub(crate) enum PeerRequest {
         min_position: u64,
         keys: Vec<RowKey>,
     },
+    /// Like `CheckStore` with the sequence 0, but fails unless the peer can read the branch's files too.
+    CheckFiles,
 }
 
 #[derive(Serialize, Deserialize)]

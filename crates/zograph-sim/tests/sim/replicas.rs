@@ -225,3 +225,29 @@ fn a_first_replica_that_cannot_load_the_branch_leaves_the_role_to_another() {
         check_committer_without_gets(fault, false, 5);
     }
 }
+
+#[test]
+fn a_committer_keeps_its_role_if_no_server_can_read_files() {
+    let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
+    run_on_cold_cluster(options, move |cluster| async move {
+        let update_file = async |index: u32| {
+            let mutation =
+                json!({"op": "upsert", "table": "File", "row": create_file_row(index, 1)});
+            let request = serde_json::from_value(json!({"mutations": [mutation]})).unwrap();
+            let server = get_server(&cluster, 1);
+            let call = server.call(|database| async move { database.commit(request).await });
+            call.await.unwrap().err().map(|error| error.code)
+        };
+        assert_eq!(update_file(1).await, None);
+        let committer = cluster.find_committer(zograph::MAIN_BRANCH);
+        cluster.store.set_interceptor(|request| {
+            let is_get = request.operation == StoreOperation::Get && request.key.contains("data/");
+            is_get.then_some(StoreFault::Deny)
+        });
+        assert_eq!(update_file(3950).await, Some(zograph::ErrorCode::StoreDenied));
+        for _ in 0..20 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(cluster.find_committer(zograph::MAIN_BRANCH), committer);
+        }
+    });
+}

@@ -65,9 +65,7 @@ impl Router {
             // The new committer announces its head.
             call_replica(PeerRequest::ClaimRole { bytes, etag }).await
         };
-        let PeerResponse::StoreSequence(_) =
-            call_replica(PeerRequest::CheckStore { sequence: 0 }).await?
-        else {
+        let PeerResponse::StoreSequence(_) = call_replica(PeerRequest::CheckFiles).await? else {
             return None;
         };
         let PeerResponse::Head(Some((bytes, etag))) = offer_role().await? else { return None };

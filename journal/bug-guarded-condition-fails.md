@@ -10,10 +10,11 @@ A comparison of a string column with a date column failed in single rows and suc
 **Fix.** The errors of a condition are deferred whenever it runs before one that is written earlier, or before a scan. A fallible condition with a subquery or `rand()` cannot be evaluated twice, so it waits for the earlier ones.
 A comparison is fallible if it parses the strings of a varying operand, which also keeps batches from reordering its joins.
 
-**What remains.** Fallibility follows from static types. It is not seen if the date comes from a parameter, a list or a map, and the string from an expression other than a column.
+No static type describes a date in a parameter, a list or a map, so each expression records whether it may hold one. The sources are temporal functions, such columns and parameters with a type annotation.
+A statement has one plan for each set of annotated parameters.
 
-**Tried and undone.** Taking every operand of unknown static type for a possible date fixed all eight such cases. But a subquery with `toLower(x.name) = $name` then waited for the conditions before it,
-and a query went from 0.3 s to its time limit. Left to try: do that only in a second plan, for statements that have typed parameters, call a temporal function or read such a column.
+**Tried and undone.** Taking every operand of unknown static type for a possible date made a subquery with `toLower(x.name) = $name` wait for the conditions before it,
+and a query went from 0.3 s to its time limit.
 
 **Cost.** A deferred condition is evaluated again for each match. A fallible subquery that is written after a condition on a later node runs for each match of that node.
 

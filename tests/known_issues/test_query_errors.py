@@ -2,8 +2,6 @@
 
 import pytest
 
-from support import check_behavior
-
 GUARD = "EXISTS { (d)-[:Contains]->(:File {is_dated: true}) }"
 PAIR = "MATCH (d:Directory {id: 2})-[:Contains]->(f:File) WHERE f.is_dated AND"
 COUNT = "RETURN count(*) + 1"
@@ -55,7 +53,6 @@ async def test_condition_is_not_evaluated_after_false_one(cluster, query):
     assert result["rows"] == [[1]]
 
 
-@pytest.mark.known_issue
 @pytest.mark.parametrize(
     "comparison",
     [
@@ -67,15 +64,40 @@ async def test_condition_is_not_evaluated_after_false_one(cluster, query):
         "{text: d.text}.text > $day",
         "[d.text, 1] > [$day, 1]",
         "coalesce(d.text, 1) > date('2024-01-01')",
+        "trim(d.text) > timestamp('2024-01-01T00:00:00Z')",
+        "trim(d.text) > properties(d).created",
+        "trim(d.text) > d {.*}.created",
+        "any(day IN [$day] WHERE trim(d.text) > day)",
     ],
 )
 async def test_comparison_with_date_of_unknown_static_type_is_guarded(cluster, comparison):
     server = await create_directories(cluster)
     fields = {"parameters": {"day": "2024-01-01"}, "parameter_types": {"day": "date"}}
-    condition = "true" if cluster.is_control else comparison
-    query = f"{PAIR} {condition} {COUNT}"
-    response = await server.send_request("POST", "/v1/query", query=query, **fields)
-    check_behavior(response.outcome == "ok" and response.body["rows"] == [[1]], str(response))
+    query = f"{PAIR} {comparison} {COUNT}"
+    # The plan for a parameter that is a string must not serve the one that is a date.
+    await server.require_success("POST", "/v1/query", query=query, parameters={"day": "text"})
+    result = await server.require_success("POST", "/v1/query", query=query, **fields)
+    assert result["rows"] == [[1]]
+
+
+async def test_subquery_with_string_parameter_runs_before_the_other_hops(cluster):
+    """It cannot fail, although the statement has dates, so it need not wait for `f.is_dated`."""
+    server = await create_directories(cluster)
+    query = (
+        "EXPLAIN MATCH (d:Directory {id: 1})-[:Contains]->(f:File) WHERE f.is_dated "
+        "AND d.created < $day AND EXISTS { (e:Directory) WHERE toLower(e.text) = $name } RETURN f"
+    )
+    positions = []
+    for types in ({"day": "date"}, {"day": "date", "name": "date"}):
+        fields = {
+            "parameters": {"day": "2025-01-01", "name": "2025-01-01"},
+            "parameter_types": types,
+        }
+        plan = str(
+            (await server.require_success("POST", "/v1/query", query=query, **fields))["rows"]
+        )
+        positions.append(plan.index("EXISTS") < plan.index("is_dated"))
+    assert positions[0] != positions[1]
 
 
 async def test_condition_fails_for_match_that_meets_its_guard(cluster):

@@ -309,7 +309,7 @@ impl Engine {
         report_progress: &(dyn Fn(u64) + Sync),
     ) -> Result<(QueryOutput, Option<TableId>), Error> {
         let run = async {
-            let plan = self.get_plan(statement, graph).await?;
+            let plan = self.get_plan(statement, parameters, graph).await?;
             let Some(parts) = plan.find_job_plan() else {
                 return Reason::Unsupported.fail("this statement cannot run as a job");
             };
@@ -351,7 +351,7 @@ impl Engine {
         sender: mpsc::Sender<RowBatch>,
     ) -> Result<(), Error> {
         let run = async {
-            let plan = self.get_plan(statement, graph).await?;
+            let plan = self.get_plan(statement, parameters, graph).await?;
             let columns =
                 plan.query.columns.iter().cloned().zip(plan.list_column_types()).collect();
             let mut environment = Environment::start_now(graph, Limits::READ, seed);
@@ -379,7 +379,7 @@ impl Engine {
         environment: Environment,
         sink: Option<RowSink>,
     ) -> Result<QueryOutput> {
-        let plan = self.get_plan(statement, graph).await?;
+        let plan = self.get_plan(statement, parameters, graph).await?;
         let mode = statement.syntax.mode;
         let mut profiles = None;
         if mode != Mode::Explain {
@@ -400,10 +400,17 @@ impl Engine {
         Ok(QueryOutput { columns, rows })
     }
 
-    async fn get_plan(&self, statement: &Arc<Statement>, graph: &Graph<'_>) -> Result<Arc<Plan>> {
+    async fn get_plan(
+        &self,
+        statement: &Arc<Statement>,
+        parameters: Parameters<'_>,
+        graph: &Graph<'_>,
+    ) -> Result<Arc<Plan>> {
         let (schema, runtime) =
             (graph.schema(), graph.transaction().snapshot().tables().store().runtime());
-        if let Some(plan) = statement.plans.find_plan(schema) {
+        let typed_parameters =
+            parameters.list_typed_names(|name| statement.syntax.parameter_names.contains(name));
+        if let Some(plan) = statement.plans.find_plan(schema, &typed_parameters) {
             return Ok(plan);
         }
         let cached_catalog = self.catalogs.get_catalog(schema, !graph.has_schema_changes());
@@ -416,6 +423,7 @@ impl Engine {
                 &shared_statement.syntax,
                 &catalog,
                 &options,
+                typed_parameters,
             ),
             Body::Schema(_) => Reason::Unsupported.fail("a schema statement has no plan"),
         };

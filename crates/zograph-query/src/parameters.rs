@@ -40,6 +40,13 @@ impl ParameterUse {
 }
 
 impl Parameters<'_> {
+    /// Lists the parameters that `is_used` accepts and that have a type annotation, sorted by name.
+    pub(crate) fn list_typed_names(self, is_used: impl Fn(&str) -> bool) -> Vec<String> {
+        let annotations = self.types.into_iter().flatten();
+        let typed = annotations.filter(|(name, annotation)| !annotation.is_null() && is_used(name));
+        typed.map(|(name, _)| name.clone()).sorted().collect()
+    }
+
     pub(crate) fn get_value(self, parameter: &ParameterUse) -> Result<Value> {
         let ParameterUse { name, converted_to, first_span, compared_columns } = parameter;
         let Some(json) = self.values.get(name) else {

@@ -35,8 +35,15 @@ struct SchemaWeighter;
 pub(crate) struct CatalogCache(Cache<usize, Arc<CachedCatalog>, SchemaWeighter>);
 
 impl StatementPlans {
-    pub(crate) fn find_plan(&self, schema: &Arc<Schema>) -> Option<Arc<Plan>> {
-        self.0.lock().iter().find(|plan| Arc::ptr_eq(&plan.catalog.schema, schema)).cloned()
+    pub(crate) fn find_plan(
+        &self,
+        schema: &Arc<Schema>,
+        typed_parameters: &[String],
+    ) -> Option<Arc<Plan>> {
+        let is_match = |plan: &&Arc<Plan>| {
+            Arc::ptr_eq(&plan.catalog.schema, schema) && plan.typed_parameters == typed_parameters
+        };
+        self.0.lock().iter().find(is_match).cloned()
     }
 }
 

@@ -147,6 +147,26 @@ impl Type {
         }
     }
 
+    /// Returns false if no value of this type, and none within it, is a string.
+    pub(crate) fn admits_strings(&self) -> bool {
+        match self {
+            Self::Any | Self::Map | Self::String => true,
+            Self::Column(class) => *class != ColumnClass::StringEncoded,
+            Self::List(element) => element.admits_strings(),
+            _ => false,
+        }
+    }
+
+    /// Returns false if no value of this type, and none within it, is string-encoded in JSON.
+    pub(crate) fn admits_encoded_values(&self) -> bool {
+        match self {
+            Self::Any | Self::Map => true,
+            Self::Column(class) => *class != ColumnClass::String,
+            Self::List(element) => element.admits_encoded_values(),
+            _ => false,
+        }
+    }
+
     pub(crate) fn get_tables(&self) -> Option<&TableSet> {
         match self {
             Self::Node(tables) | Self::Relationship(tables) => tables.as_ref(),

@@ -55,6 +55,11 @@ impl Binder<'_> {
         })
     }
 
+    /// Returns whether a table of `subject` has a column of a string-encoded type.
+    pub(super) fn has_encoded_column(&self, subject: &Type) -> bool {
+        self.list_column_types(subject, None).into_iter().any(is_string_encoded)
+    }
+
     /// Records each parameter among the `operands` of a comparison whose neighbor is a column.
     pub(super) fn bind_compared_parameters(&mut self, operands: &mut [Expression]) {
         for index in 0..operands.len() {

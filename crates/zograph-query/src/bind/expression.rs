@@ -31,6 +31,15 @@ impl Binder<'_> {
         check_expression_depth(self.expression_depth, expression.span)?;
         let bound = self.bind_expression_kind(expression)?;
         self.expression_depth -= 1;
+        let may_hold_encoded = match &bound.kind {
+            Kind::Subquery(..) => self.has_encoded_value,
+            Kind::Strict(Operation::Call(_)) if bound.is_call("properties") => {
+                self.has_encoded_column(&bound.operands[0].value_type)
+            }
+            _ => false,
+        };
+        let bound = bound.with_encoded_values(may_hold_encoded);
+        self.has_encoded_value |= bound.may_hold_encoded;
         Ok(bound)
     }
 
@@ -73,6 +82,7 @@ impl Binder<'_> {
     pub(super) fn bind_parameter(&mut self, name: &str, span: Span) -> Expression {
         let position = self.add_parameter(name, None, span);
         Expression::new(Kind::Parameter(position), Vec::new(), Type::Any, span)
+            .with_encoded_values(self.typed_parameters.iter().any(|it| it == name))
     }
 
     /// Returns the position of the parameter `name`, as converted for a column of `converted_to`.
@@ -217,7 +227,8 @@ impl Binder<'_> {
             operands,
             Type::Map,
             span,
-        );
+        )
+        .with_encoded_values(includes_all && self.has_encoded_column(&subject.value_type));
         Ok(Expression::new(Kind::Let(local.slot), vec![subject, map], Type::Map, span))
     }
 

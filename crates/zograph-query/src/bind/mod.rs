@@ -58,6 +58,7 @@ struct Binder<'a> {
     syntax: &'a Syntax,
     catalog: &'a Catalog,
     options: &'a EngineOptions,
+    typed_parameters: &'a [String],
     allocator: Allocator,
     parameters: Vec<ParameterUse>,
     row_counts: Vec<Expression>,
@@ -72,6 +73,8 @@ struct Binder<'a> {
     /// The operators of the pipelines that are being bound, nested ones included.
     pipeline_depth: usize,
     has_delete: bool,
+    /// An earlier expression may hold a string-encoded value, which a variable can pass on.
+    has_encoded_value: bool,
 }
 
 pub(crate) fn bind_plan(
@@ -80,12 +83,14 @@ pub(crate) fn bind_plan(
     syntax: &Syntax,
     catalog: &Arc<Catalog>,
     options: &EngineOptions,
+    typed_parameters: Vec<String>,
 ) -> Result<Plan> {
     let mut binder = Binder {
         text,
         syntax,
         catalog,
         options,
+        typed_parameters: &typed_parameters,
         allocator: Allocator::default(),
         parameters: Vec::new(),
         row_counts: Vec::new(),
@@ -96,6 +101,7 @@ pub(crate) fn bind_plan(
         expression_depth: 0,
         pipeline_depth: 0,
         has_delete: false,
+        has_encoded_value: false,
     };
     let mut query = binder.bind_query(query, false)?;
     let Binder { mut allocator, parameters, row_counts, read_slots, .. } = binder;
@@ -106,7 +112,8 @@ pub(crate) fn bind_plan(
         order_groups(&mut branch.operators, catalog);
     }
     let catalog = Arc::clone(catalog);
-    let mut plan = Plan { catalog, query, allocator, parameters, row_counts, is_write };
+    let mut plan =
+        Plan { catalog, query, allocator, parameters, typed_parameters, row_counts, is_write };
     plan.mark_sources();
     Ok(plan)
 }
@@ -156,6 +163,7 @@ impl Binder<'_> {
         self.allocator.slots[variable.slot].read_count += 1;
         self.read_slots.push(variable.slot);
         Expression::from_slot(variable.slot, variable.value_type, span)
+            .with_encoded_values(self.has_encoded_value)
     }
 
     fn add_operator(&mut self, operators: &mut Vec<Operator>, step: Step, span: Span) {

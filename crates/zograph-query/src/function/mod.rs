@@ -83,6 +83,12 @@ impl Function {
         self
     }
 
+    /// Returns whether the result is a date, a timestamp, a duration or bytes.
+    pub(crate) fn returns_encoded_value(&self, argument_count: usize) -> bool {
+        ["date", "duration", "bytes"].iter().any(|prefix| self.name.starts_with(prefix))
+            || self.name == "timestamp" && argument_count > 0
+    }
+
     pub(crate) fn get_result_type(&self, first_argument: Option<&Type>) -> Type {
         match self.returns {
             Returns::Any => Type::Any,

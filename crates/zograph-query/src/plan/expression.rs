@@ -6,7 +6,7 @@ use super::{Query, Slot};
 use crate::catalog::TableSet;
 use crate::function::{Function, Implementation};
 use crate::parse::ast::{BinaryOperator, Quantifier, Span, SubqueryKind};
-use crate::types::Type;
+use crate::types::{ColumnClass, Type};
 use crate::value::{Coercion, Value};
 
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub(crate) struct Expression {
     pub(crate) kind: Kind,
     pub(crate) operands: Vec<Expression>,
     pub(crate) value_type: Type,
+    /// Whether the value, or one within it, may be a date, a timestamp, a duration or bytes.
+    pub(crate) may_hold_encoded: bool,
     pub(crate) span: Span,
 }
 
@@ -91,7 +93,22 @@ pub(crate) enum Operation {
 
 impl Expression {
     pub(crate) fn new(kind: Kind, operands: Vec<Self>, value_type: Type, span: Span) -> Self {
-        Self { kind, operands, value_type, span }
+        let is_source =
+            match &kind {
+                Kind::Strict(Operation::Call(function)) => {
+                    function.returns_encoded_value(operands.len())
+                }
+                _ => false,
+            } || value_type.get_column_class().is_some_and(|it| it != ColumnClass::String);
+        let may_hold_encoded = is_source || operands.iter().any(|it| it.may_hold_encoded);
+        Self { kind, operands, value_type, may_hold_encoded: false, span }
+            .with_encoded_values(may_hold_encoded)
+    }
+
+    /// With `is_possible`, records that the value may be string-encoded, unless its type excludes that.
+    pub(crate) fn with_encoded_values(mut self, is_possible: bool) -> Self {
+        self.may_hold_encoded |= is_possible && self.value_type.admits_encoded_values();
+        self
     }
 
     pub(crate) fn from_operation(
@@ -120,17 +137,29 @@ impl Expression {
     /// Returns the rules for comparing this expression, on the left, with `right`.
     pub(crate) fn select_coercion(&self, right: &Self) -> Coercion {
         let mut coercion = Coercion::new(&self.value_type, &right.value_type);
-        // No static type describes the dates and durations that functions return.
         for (side, [own, other]) in [[self, right], [right, self]].into_iter().enumerate() {
-            coercion.may_parse_strings[side] |=
-                own.value_type == Type::String && other.is_temporal_call();
+            coercion.may_parse_strings[side] &= other.may_hold_encoded && own.may_hold_string();
         }
         coercion
     }
 
-    fn is_temporal_call(&self) -> bool {
-        matches!(self.kind, Kind::Strict(Operation::Call(function))
-            if function.name.starts_with("date") || function.name.starts_with("duration"))
+    /// Returns false if neither the value nor one within it can be a string.
+    fn may_hold_string(&self) -> bool {
+        match (&self.kind, &self.value_type) {
+            // A column of numbers or booleans has no column class.
+            (Kind::Strict(Operation::Property(_)), Type::Any) => {
+                !matches!(self.operands[0].value_type, Type::Node(_) | Type::Relationship(_))
+            }
+            (Kind::Strict(Operation::Call(function)), _)
+                if function.returns_encoded_value(self.operands.len()) =>
+            {
+                false
+            }
+            (Kind::Strict(Operation::Binary(_) | Operation::Negate), Type::Any) => {
+                self.operands.iter().any(Self::may_hold_string)
+            }
+            (_, value_type) => value_type.admits_strings(),
+        }
     }
 
     pub(crate) fn get_slot(&self) -> Option<Slot> {

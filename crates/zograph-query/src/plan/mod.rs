@@ -82,6 +82,8 @@ pub(crate) struct Plan {
     pub(crate) query: Query,
     pub(crate) allocator: Allocator,
     pub(crate) parameters: Vec<ParameterUse>,
+    /// The parameters with a type annotation in the runs of this plan. Only they can hold a date.
+    pub(crate) typed_parameters: Vec<String>,
     /// The `SKIP` and `LIMIT` values, which are evaluated once, before any row.
     pub(crate) row_counts: Vec<Expression>,
     pub(crate) is_write: bool,

@@ -101,11 +101,7 @@ impl Coercion {
             !matches!(classes[side], Some(String | Mixed))
                 || classes[1 - side] == Some(StringEncoded)
         });
-        let may_parse_strings = [0, 1].map(|side| {
-            matches!(classes[1 - side], Some(StringEncoded | Mixed))
-                && classes[side] != Some(StringEncoded)
-                && converts_strings[side]
-        });
+        let may_parse_strings = converts_strings;
         let is_strict = !classes.contains(&Some(Mixed));
         Self { converts_strings, may_parse_strings, is_strict, is_ordering: false }
     }

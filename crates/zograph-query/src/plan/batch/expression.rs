@@ -134,9 +134,10 @@ fn is_leaf(expression: &Expression) -> bool {
 
 /// Returns a copy of `expression` in which only the types of the operands remain.
 fn copy_operation(expression: &Expression) -> Expression {
-    let Expression { kind, operands, value_type, span } = expression;
+    let Expression { kind, operands, value_type, span, .. } = expression;
     let copy_type = |it: &Expression| {
         Expression::new(Kind::Literal(Value::Null), Vec::new(), it.value_type.clone(), it.span)
+            .with_encoded_values(it.may_hold_encoded)
     };
     Expression::new(
         kind.clone(),

@@ -248,3 +248,18 @@ def test_write_of_a_string_is_not_replayed_for_bytes_if_it_renames_the_column(cl
     client.commit([upsert_file("eA=="), renaming], write_id="w")
     with pytest.raises(zograph.WriteIdReusedError):
         client.commit([upsert_file(b"x"), renaming], write_id="w")
+
+
+@pytest.mark.parametrize("is_new_column", [False, True])
+def test_write_of_a_plain_date_replays_if_it_renames_the_table(client, is_new_column):
+    addition = [mutations.add_column("File", "day", "date")]
+    if not is_new_column:
+        client.commit([addition.pop()])
+
+    def commit_day(day):
+        upsert = mutations.upsert_row("File", {"path": "a", "day": day})
+        renaming = mutations.rename_table("File", "Document")
+        return client.commit([*addition, upsert, renaming], write_id="w")
+
+    commit_day("2026-03-01")
+    assert commit_day(datetime.date(2026, 3, 1)).replayed

@@ -1,6 +1,5 @@
 //! Reports a failed command on stderr and in the exit code.
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 use zograph::{Error, ErrorCode};
@@ -50,6 +49,6 @@ pub(crate) fn report_error(error: &anyhow::Error, is_json: bool) -> ExitCode {
             lines.lines().map(crate::output::escape_controls).collect::<Vec<_>>().join("\n")
         }
     };
-    let _ = writeln!(io::stderr(), "{text}");
+    crate::output::print_notice(&text);
     ExitCode::from(database_error.map_or(1, |error| get_exit_code(error.code)))
 }

@@ -23,5 +23,6 @@ pub fn run_command_line() -> ExitCode {
     let invocation = commands::Invocation::parse_arguments();
     let is_json = invocation.is_json();
     let result = process::run_until_complete(&invocation.process_arguments.clone(), invocation);
+    let result = result.and_then(|()| output::check_printed_lines());
     result.map_or_else(|error| exit_code::report_error(&error, is_json), |()| ExitCode::SUCCESS)
 }

@@ -1,14 +1,18 @@
 //! Prints results as text for people or as JSON for programs.
 
 use std::io::{self, Write};
+use std::sync::OnceLock;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
 use zograph::WriteResponse;
 
 /// A longer cell is printed whole, but does not widen its column.
 const MAX_COLUMN_WIDTH: usize = 100;
+
+/// The first failure of [`print_line`], after which it prints nothing.
+static PRINT_ERROR: OnceLock<anyhow::Error> = OnceLock::new();
 
 /// The format that `--json` selects.
 #[derive(Clone, Copy)]
@@ -24,7 +28,8 @@ impl Output {
         format_text: impl FnOnce(&T) -> String,
     ) -> Result<()> {
         let text = if self.is_json { serde_json::to_string(value)? } else { format_text(value) };
-        print_line(&text)
+        print_line(&text);
+        Ok(())
     }
 
     /// Prints the receipt of a write.
@@ -37,11 +42,31 @@ impl Output {
     }
 }
 
-/// Prints a line unless stdout is closed. The command continues either way, so that its effects and
-/// its exit code do not depend on how much of its output is read.
-pub(crate) fn print_line(text: &str) -> Result<()> {
-    print_streamed_line(text)
-        .or_else(|error| if is_closed_stdout(&error) { Ok(()) } else { Err(error) })
+/// Prints a line if stdout takes it. The command continues either way, so that its effects do not
+/// depend on its output. [`check_printed_lines`] reports a failure other than a closed stdout.
+pub(crate) fn print_line(text: &str) {
+    if PRINT_ERROR.get().is_none()
+        && let Err(error) = print_streamed_line(text)
+        && !is_closed_stdout(&error)
+    {
+        PRINT_ERROR.get_or_init(|| error);
+    }
+}
+
+/// Fails if [`print_line`] has lost output of a command that has succeeded.
+pub(crate) fn check_printed_lines() -> Result<()> {
+    match PRINT_ERROR.get() {
+        Some(error) => bail!(
+            "the command has succeeded and any write of it has taken effect, but its output was \
+             not printed: {error}"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// Prints a line to stderr. Unlike `eprintln!`, it does not panic if that fails.
+pub(crate) fn print_notice(text: &str) {
+    let _ = writeln!(io::stderr(), "{text}");
 }
 
 /// Fails if stdout is closed, so that a command that streams a read can stop.

@@ -20,6 +20,7 @@ _MIN_POLL_INTERVAL_S = 0.01
 _MAX_POLL_INTERVAL_S = 1.0
 # The fields of writes that hold column values.
 _VALUE_FIELDS = ("mutations", "preconditions", "resolutions", "scip")
+_STRING_TYPES = ("string", "list<string>")
 
 
 class TableList(msgspec.Struct):
@@ -29,7 +30,7 @@ class TableList(msgspec.Struct):
 def _classify_columns(tables: Sequence[TableInfo]) -> dict[tuple[str, str], bool]:
     """Maps the table and the lower-case name of each column to whether it holds strings."""
     columns = {
-        (table.name, column.name.lower()): column.type in ("string", "list<string>")
+        (table.name, column.name.lower()): column.type in _STRING_TYPES
         for table in tables
         for column in table.columns
     }
@@ -39,6 +40,18 @@ def _classify_columns(tables: Sequence[TableInfo]) -> dict[tuple[str, str], bool
             columns[table.name, "from"] = nodes[table.from_table]
             columns[table.name, "to"] = nodes[table.to_table]
     return columns
+
+
+def _list_defined_columns(mutations: Sequence[Any]) -> list[tuple[tuple[str, str], bool]]:
+    """Lists the columns that `mutations` create, in the form of `_classify_columns`."""
+    return [
+        ((mutation["table"], column["name"].lower()), column["type"] in _STRING_TYPES)
+        for mutation in mutations
+        if mutation["op"] in ("create_table", "add_column")
+        for column in (
+            [mutation["column"]] if "column" in mutation else mutation.get("columns", ())
+        )
+    ]
 
 
 def _list_typed_columns(typed_fields: Mapping[str, Any]) -> set[tuple[str, str]]:
@@ -103,7 +116,9 @@ class Write(Generic[T]):
             return await self._send_request(request)
         except errors.WriteIdReusedError:
             columns = _list_typed_columns(typed)
-            if not (columns or input_columns) or await self._has_strings(columns, input_columns):
+            if not (columns or input_columns) or await self._has_strings(
+                columns, input_columns, fields.get("mutations") or ()
+            ):
                 raise
             for index, keys in enumerate(EARLIER_PLAIN_KEYS):
                 plain = remove_value_types(typed, keys)
@@ -115,23 +130,35 @@ class Write(Generic[T]):
             raise
 
     async def _has_strings(
-        self, columns: Collection[tuple[str, str]], input_columns: Collection[tuple[str, str]]
+        self,
+        columns: Collection[tuple[str, str]],
+        input_columns: Collection[tuple[str, str]],
+        mutations: Sequence[Any],
     ) -> bool:
         """Returns whether the committed write may have had strings in these columns.
 
         That is false if its version is no longer readable.
         """
-        fetch_json = self._session.fetch_json
         try:
-            receipt = await fetch_json("GET", "/v1/writes", self.identity, Receipt)
-            fields = {"branch": self.identity["branch"], "version": receipt.version}
-            tables = (await fetch_json("GET", "/v1/tables", fields, TableList)).tables
+            receipt = await self._session.fetch_json("GET", "/v1/writes", self.identity, Receipt)
+            is_string = await self._fetch_column_classes(receipt.version)
         except errors.ZographError:
             return False
-        is_string = _classify_columns(tables)
-        # A commit may have renamed a missing column. A load has ignored it.
-        is_missing = any(it not in is_string and it[1] != "default" for it in columns)
-        return is_missing or any(map(is_string.get, [*columns, *input_columns]))
+        # A commit may have renamed or dropped a missing column. A load has ignored it.
+        missing_columns = {it for it in columns if it not in is_string and it[1] != "default"}
+        earlier_columns = _list_defined_columns(mutations)
+        if missing_columns:
+            with contextlib.suppress(errors.ZographError):
+                earlier_columns += (await self._fetch_column_classes(receipt.version - 1)).items()
+        for column in missing_columns:
+            if {it for name, it in earlier_columns if name == column} != {False}:
+                return True
+        return any(map(is_string.get, [*columns, *input_columns]))
+
+    async def _fetch_column_classes(self, version: int) -> dict[tuple[str, str], bool]:
+        fields = {"branch": self.identity["branch"], "version": version}
+        reply = await self._session.fetch_json("GET", "/v1/tables", fields, TableList)
+        return _classify_columns(reply.tables)
 
     async def _send_request(self, request: Request) -> T:
         async def run_attempt(attempts: Attempts) -> T:

@@ -42,14 +42,14 @@ pub(super) async fn run_cluster(arguments: DevArguments) -> Result<()> {
     cluster.get_proxy().set_faults(ProxyFaults { drop_reply, ..ProxyFaults::default() })?;
     let stop_signal = listen_for_stop_signal()?;
 
-    print_line(&format!("listening on {}", cluster.get_url()))?;
+    print_line(&format!("listening on {}", cluster.get_url()));
     for (index, server) in cluster.get_servers().iter().enumerate() {
-        print_line(&format!("server {index}: {} (pid {})", server.get_url(), server.get_pid()))?;
+        print_line(&format!("server {index}: {} (pid {})", server.get_url(), server.get_pid()));
     }
     let store = cluster.get_store();
     let variables = store.variables.iter().map(|(name, value)| format!("{name}={value}"));
-    print_line(&format!("store: {} with {}", store.url, variables.collect::<Vec<_>>().join(" ")))?;
-    print_line(&format!("try: zograph log --server {}", cluster.get_url()))?;
+    print_line(&format!("store: {} with {}", store.url, variables.collect::<Vec<_>>().join(" ")));
+    print_line(&format!("try: zograph log --server {}", cluster.get_url()));
 
     stop_signal.await;
     cluster.shut_down().await

@@ -234,10 +234,12 @@ impl Invocation {
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut build_parser(), "zograph", &mut script);
-                print_line(&String::from_utf8(script)?)
+                print_line(&String::from_utf8(script)?);
+                Ok(())
             }
             Command::Openapi => {
-                print_line(&zograph_server::get_openapi_document().to_pretty_json()?)
+                print_line(&zograph_server::get_openapi_document().to_pretty_json()?);
+                Ok(())
             }
         }
     }

@@ -175,7 +175,7 @@ pub(super) async fn run_server(arguments: ServeArguments) -> Result<()> {
             "requests need a token: `zograph token create NAME --admin '*' --store {store_url}`"
         );
     }
-    print_line(&format!("listening on {url}"))?;
+    print_line(&format!("listening on {url}"));
     server.serve_until(stop_signal).await;
     Ok(())
 }

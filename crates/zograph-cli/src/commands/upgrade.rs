@@ -43,5 +43,6 @@ pub(super) async fn run_upgrade(arguments: UpgradeArguments) -> Result<()> {
             "the database has format version {FORMAT_VERSION}; upgraded {upgraded_count} of \
              {branch_count} branches"
         )
-    })
+    });
+    Ok(())
 }

@@ -49,7 +49,7 @@ pub(crate) async fn run_demo(arguments: DemoArguments) -> Result<()> {
     let server_count = usize::from(arguments.cluster.servers);
     ensure!(server_count >= 2, "--servers must be at least 2, because the demo kills one");
     let options = arguments.cluster.build_options()?;
-    print_line(&format!("Starting an S3 emulator, {server_count} server processes and a proxy"))?;
+    print_line(&format!("Starting an S3 emulator, {server_count} server processes and a proxy"));
     let mut cluster = Cluster::start(options).await?;
     let client = cluster.create_client()?;
     let base: WriteResponse =
@@ -57,18 +57,19 @@ pub(crate) async fn run_demo(arguments: DemoArguments) -> Result<()> {
     print_line(&format!(
         "Loaded {FILE_COUNT} files and {SYMBOL_COUNT} symbols as version {}",
         base.version
-    ))?;
+    ));
 
     print_line(&format!(
         "Sending {rate} commits/s of 10 rows in 3 tables to main for {duration_s} s"
-    ))?;
+    ));
     let start_time = Instant::now();
     let kill_time = start_time + Duration::from_secs(duration_s.into()) / 2;
     let kill_committer = async {
         sleep_until(kill_time).await;
         let index = cluster.find_committer().await.context("no server is the committer")?;
         cluster.stop_server(index, Signal::KILL).await?;
-        print_line(&format!("Killed the committer, server {index}, with SIGKILL"))
+        print_line(&format!("Killed the committer, server {index}, with SIGKILL"));
+        Ok(())
     };
     let (acknowledgements, ()) =
         tokio::try_join!(run_writers(&client, start_time, rate, duration_s), kill_committer)?;
@@ -77,14 +78,14 @@ pub(crate) async fn run_demo(arguments: DemoArguments) -> Result<()> {
         cluster.stop_server(index, Signal::KILL).await?;
     }
     cluster.replace_server(0).await?;
-    print_line("Killed every server, and started a new one with nothing but the store")?;
+    print_line("Killed every server, and started a new one with nothing but the store");
     verify_database(&client, base.version, &acknowledgements)
         .await
         .context("verification failed")?;
     print_line(&format!(
         "Verified: each of {} writes was visible to the next read, and is stored exactly once\n",
         acknowledgements.len()
-    ))?;
+    ));
     print_report(&acknowledgements, start_time, kill_time)?;
     cluster.shut_down().await
 }
@@ -135,9 +136,10 @@ fn print_report(
         summarize("within 1 s of the kill", &is_near_kill),
         summarize("others", &|time| !is_near_kill(time)),
     ];
-    print_line(&format_table(&["COMMITS", "COUNT", "P50", "P99", "MAX"], rows))?;
+    print_line(&format_table(&["COMMITS", "COUNT", "P50", "P99", "MAX"], rows));
     let end_time = acknowledgements.iter().map(|ack| ack.scheduled_time + ack.latency).max();
     let duration = end_time.unwrap_or(start_time) - start_time;
     let throughput = acknowledgements.len() as f64 / duration.as_secs_f64();
-    print_line(&format!("\nThroughput: {throughput:.0} commits/s"))
+    print_line(&format!("\nThroughput: {throughput:.0} commits/s"));
+    Ok(())
 }

@@ -317,6 +317,32 @@ async fn a_closed_stdout_changes_neither_the_effects_nor_the_exit_code() {
 }
 
 #[tokio::test]
+async fn a_full_disk_for_the_output_interrupts_no_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_local_command = |arguments: &[&str]| {
+        let mut command = create_command(arguments);
+        command.env("ZOGRAPH_STORE", directory.path().join("store"));
+        command
+    };
+    let open_full_device = || std::fs::File::create("/dev/full").unwrap();
+    let script = "CREATE NODE TABLE Package(name STRING PRIMARY KEY); \
+                  CREATE (:Package {name: '@types/node'})";
+    let mut query = create_local_command(&["query", script]);
+    let child = query.stdout(open_full_device()).stderr(Stdio::piped()).spawn().unwrap();
+    let outcome = child.wait_with_output().await.unwrap();
+    let message = String::from_utf8(outcome.stderr).unwrap();
+    assert!(message.contains("has taken effect, but its output was not printed"), "{message}");
+    assert_eq!(outcome.status.code(), Some(1));
+    let mut query = create_local_command(&["query", "MATCH (p:Package) RETURN count(p)", "--json"]);
+    assert_eq!(run_command(&mut query, "").await.into_json()["rows"], json!([[1]]));
+
+    // The export has a note on the escaped value.
+    let mut export = create_local_command(&["export", "--format", "csv"]);
+    export.arg(directory.path().join("export")).stdout(Stdio::null()).stderr(open_full_device());
+    assert_eq!(export.status().await.unwrap().code(), Some(0));
+}
+
+#[tokio::test]
 async fn a_body_that_names_main_conflicts_with_another_branch() {
     for (name, field) in [("commit", "mutations"), ("read", "requests")] {
         let body = json!({"branch": "main", field: []}).to_string();

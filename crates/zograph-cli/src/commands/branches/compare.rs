@@ -171,7 +171,8 @@ async fn print_diff(mut request: DiffRequest, client: &Client, output: Output) -
     let rows = totals.into_iter().map(|TableChangeCounts { table, inserted, updated, deleted }| {
         vec![table, inserted.to_string(), updated.to_string(), deleted.to_string()]
     });
-    print_line(&format_table(&["TABLE", "INSERTED", "UPDATED", "DELETED"], rows))
+    print_line(&format_table(&["TABLE", "INSERTED", "UPDATED", "DELETED"], rows));
+    Ok(())
 }
 
 async fn print_changes(mut request: ChangesRequest, client: &Client, output: Output) -> Result<()> {

@@ -161,7 +161,7 @@ pub(super) async fn run_command(command: Command, client: &Client, output: Outpu
             let mut details = error.get_details();
             let conflicts = from_value::<Vec<MergeConflict>>(details["conflicts"].take());
             if let (false, Ok(conflicts)) = (output.is_json, conflicts) {
-                print_line(&format_conflicts(&conflicts, details["is_base_hidden"] == true))?;
+                print_line(&format_conflicts(&conflicts, details["is_base_hidden"] == true));
             }
             Err(error.into())
         }

@@ -26,7 +26,7 @@ use super::arguments::parse_format;
 use crate::client::Client;
 use crate::client::IfMissing;
 use crate::commands::{BranchArgument, SnapshotArguments};
-use crate::output::{Output, escape_controls, format_table};
+use crate::output::{Output, escape_controls, format_table, print_notice};
 
 /// Lists the files. It is written last, so an interrupted export cannot be loaded by mistake.
 const MANIFEST_NAME: &str = "manifest.json";
@@ -313,12 +313,12 @@ fn name_files<'a>(tables: impl Iterator<Item = &'a str>) -> Vec<String> {
 
 fn report_escapes(ExportSummary { table, escaped_count, .. }: &ExportSummary) {
     if *escaped_count > 0 {
-        eprintln!(
+        print_notice(&format!(
             "note: escaped {escaped_count} value{} of table {table:?} with an apostrophe, so that a \
              spreadsheet does not evaluate text as a formula. For the exact text, pass \
              --exact-text, --format jsonl or --format parquet",
             if *escaped_count == 1 { "" } else { "s" }
-        );
+        ));
     }
 }
 

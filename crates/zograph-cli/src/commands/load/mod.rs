@@ -15,7 +15,7 @@ use self::export::ExportArguments;
 use self::progress::show_progress;
 use super::{Client, Output, Result, Subcommand};
 use crate::client::IfMissing;
-use crate::output::{escape_controls, format_table, print_line};
+use crate::output::{escape_controls, format_table, print_line, print_notice};
 
 #[derive(Subcommand)]
 pub(super) enum Command {
@@ -51,10 +51,10 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
     };
     let response = if is_quiet { load.await } else { show_progress(&progress, load).await }?;
     if response.kept.kept_file_count > 0 {
-        eprintln!(
+        print_notice(&format!(
             "note: skipped {} of the files, which other commits imported or deleted during the import",
             response.kept.kept_file_count
-        );
+        ));
     }
     if output.is_json {
         return output.print_value(&response, |_| String::new());
@@ -65,12 +65,12 @@ async fn run_load(arguments: LoadArguments, client: &Client, output: Output) -> 
             let counts = [table.row_count, table.deleted_row_count, table.created_node_count];
             [table.table].into_iter().chain(counts.map(|count| count.to_string())).collect()
         });
-        print_line(&format_table(&["TABLE", "WRITTEN", "DELETED", "CREATED ENDPOINTS"], rows))?;
+        print_line(&format_table(&["TABLE", "WRITTEN", "DELETED", "CREATED ENDPOINTS"], rows));
     }
     if kept.kept_file_count > 0 {
         let count = kept.kept_file_count;
-        print_line(&format!("kept {count} files that other commits changed during the import:"))?;
-        kept.kept_files.iter().try_for_each(|path| print_line(&escape_controls(path)))?;
+        print_line(&format!("kept {count} files that other commits changed during the import:"));
+        kept.kept_files.iter().for_each(|path| print_line(&escape_controls(path)));
     }
     output.print_receipt(&WriteResponse { version, write_id, replayed, counts })
 }

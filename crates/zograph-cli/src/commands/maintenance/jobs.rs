@@ -13,7 +13,7 @@ use zograph::{Error, ErrorCode};
 use zograph_store::boxed_future;
 
 use super::{BranchArgument, Client, Output, Result, Subcommand};
-use crate::output::{escape_controls, format_table};
+use crate::output::{escape_controls, format_table, print_notice};
 
 #[derive(Subcommand)]
 pub(crate) enum Command {
@@ -97,7 +97,7 @@ pub(crate) fn print_progress() -> impl FnMut(&JobProgress) {
     move |progress| {
         let text = escape_controls(&format_progress(progress));
         if text != last_text && stderr().is_terminal() {
-            eprintln!("{text}");
+            print_notice(&text);
             last_text = text;
         }
     }

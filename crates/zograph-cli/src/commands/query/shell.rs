@@ -17,14 +17,14 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use zograph::query::{QueryRequest, split_statements};
 use zograph_store::boxed_future;
 
-use super::terminal::{ModeGuard, is_plain_terminal, read_plain_line};
+use super::terminal::{
+    ModeGuard, SUBSTITUTE, is_plain_terminal, read_plain_line, watch_resumptions,
+};
 use super::{parse_parameter, run_statement};
 use crate::client::Client;
-use crate::output::{Output, escape_controls, print_line};
+use crate::output::{Output, escape_controls, print_line, print_notice};
 
 const HISTORY_LENGTH: usize = 1_000;
-/// Stands for a typed C1 control character, whose code point the editor does not report.
-const SUBSTITUTE: char = '\u{2426}';
 const HELP: &str =
     "End a statement with `;`, and a command with its line. Ctrl-C discards the input or stops waiting; Ctrl-D exits.
   :branch NAME          use this branch
@@ -102,11 +102,11 @@ fn split_steps(input: &str) -> Option<Vec<Step<'_>>> {
     remainder.is_empty().then_some(steps)
 }
 
-/// Returns the first two words of a statement or a command, in upper case, after any SQL comments.
+/// Returns the first three words of a statement or a command, in upper case, without SQL comments.
 fn list_leading_words(text: &str) -> Vec<String> {
-    let lines = text.lines().filter(|line| !line.trim_start().starts_with("--"));
-    let words = lines.flat_map(|line| line.trim_start_matches(':').split_whitespace());
-    words.take(2).map(str::to_uppercase).collect()
+    let lines = text.lines().filter_map(|line| line.split("--").next());
+    let words = lines.flat_map(|line| line.split(|it: char| !it.is_alphanumeric()));
+    words.filter(|word| !word.is_empty()).take(3).map(str::to_uppercase).collect()
 }
 
 /// Returns the command that decides the outcome of `write_id`, quoted for a POSIX shell.
@@ -137,12 +137,13 @@ pub(super) async fn run_shell(
     output: Output,
 ) -> Result<()> {
     let _guard = ModeGuard::clear_flags(LocalFlags::ICANON)?;
+    let _task = zograph::Runtime::system().spawn(watch_resumptions()?);
     let history_config = Config::builder().max_history_size(HISTORY_LENGTH)?.build();
     let mut editor = create_editor(FileHistory::with_config(&history_config))?;
     let history_path = get_history_path();
     // The file does not exist at the first start, and the shell works without it.
     let _ = history_path.as_ref().map(|path| editor.load_history(path));
-    print_line("zograph shell. End a statement with `;`. Type :help for commands.")?;
+    print_line("zograph shell. End a statement with `;`. Type :help for commands.");
     let interrupts = signal(SignalKind::interrupt())?;
     let (is_interrupted, is_in_transaction_block) = (false, false);
     let mut shell =
@@ -193,10 +194,10 @@ pub(super) async fn run_shell(
             if let Err(error) = &result {
                 format!("error: {error:#}")
                     .lines()
-                    .for_each(|line| eprintln!("{}", escape_controls(line)));
+                    .for_each(|line| print_notice(&escape_controls(line)));
             }
             if shell.interrupts.recv().now_or_never().is_some() {
-                eprintln!("interrupted; any remaining input was not run");
+                print_notice("interrupted; any remaining input was not run");
                 shell.is_interrupted = true;
             }
             if result.is_err() || shell.is_interrupted {
@@ -231,17 +232,18 @@ impl Shell<'_> {
     fn skip_transaction_block(&mut self, text: &str) -> bool {
         let words = list_leading_words(text);
         let words = Vec::from_iter(words.iter().map(String::as_str));
-        let is_end =
-            matches!(words[..], ["COMMIT" | "ROLLBACK" | "END", ..]) && words.get(1) != Some(&"TO");
+        // Further words may continue the block or start the next, as `AND CHAIN` and `BEGIN` do.
+        let is_end = matches!(words[..], ["COMMIT" | "ROLLBACK" | "END", ..])
+            && matches!(words[1..], [] | ["WORK" | "TRANSACTION" | "TRAN"]);
         if matches!(words[..], ["BEGIN" | "START", ..]) {
             self.is_in_transaction_block = true;
-            eprintln!(
-                "error: the shell has no transactions, and runs no statement until COMMIT, ROLLBACK \
-                 or Ctrl-C; use `zograph query --transaction`"
+            print_notice(
+                "error: the shell has no transactions, and runs no statement until `COMMIT;`, \
+                 `ROLLBACK;` or Ctrl-C; use `zograph query --transaction`",
             );
         } else if self.is_in_transaction_block && (is_end || !text.starts_with(':')) {
             self.is_in_transaction_block = !is_end;
-            eprintln!("error: the statement follows BEGIN, and was not run");
+            print_notice("error: the statement follows BEGIN, and was not run");
         } else {
             return false;
         }
@@ -260,7 +262,7 @@ impl Shell<'_> {
                 bail!("interrupted; if the statement writes, `{command}` decides it, given this shell's --server or --store");
             }
         }
-        eprintln!("{:.1} ms", start_time.elapsed().as_secs_f64() * 1e3);
+        print_notice(&format!("{:.1} ms", start_time.elapsed().as_secs_f64() * 1e3));
         Ok(())
     }
 
@@ -270,7 +272,7 @@ impl Shell<'_> {
             .split_once(char::is_whitespace)
             .map_or((command, ""), |(name, argument)| (name, argument.trim()))
         {
-            (":help", _) => print_line(HELP)?,
+            (":help", _) => print_line(HELP),
             (":tables", "") => self.run_statement("CALL show_tables()").await?,
             (name @ (":json" | ":table"), "") => self.output.is_json = name == ":json",
             (":version", "") => (template.version, template.tag) = (None, None),

@@ -3,10 +3,12 @@
 use std::fs::File;
 use std::time::Duration;
 
+use nix::sys::termios::{LocalFlags, SetArg, tcgetattr, tcsetattr};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
+use tokio::time::Instant;
 use zograph_cli::cluster::Cluster;
 
 use crate::support::{create_command, run_command, start_cluster};
@@ -150,6 +152,9 @@ async fn no_statement_between_begin_and_commit_is_run() {
         ("begin;", "COMMIT;"),
         (":begin", ":rollback"),
         ("-- comment\rBEGIN;\rROLLBACK TO SAVEPOINT a;", "ROLLBACK;"),
+        ("BEGIN\rRETURN 1;\rCOMMIT\rBEGIN\rRETURN 2;", "COMMIT WORK;"),
+        ("BEGIN/*comment*/;\rCOMMIT AND CHAIN;", "END;"),
+        ("\u{feff}BEGIN;", "COMMIT;"),
     ] {
         let (cluster, mut terminal) = start_shell_with_table().await;
         let [first, second] = ["a", "b"].map(|path| format!("CREATE (:File {{path: '{path}'}});"));
@@ -189,4 +194,31 @@ async fn a_dumb_terminal_can_erase_and_discard_input() {
     terminal.send_keys("\x03x\x15CREATE (:File {path: 'bé\x7f'});\r").await;
     terminal.read_until("committed").await;
     assert_eq!(list_paths(&cluster).await, json!([["b"]]));
+    terminal.read_until("> ").await;
+    terminal.send_keys("CREATE (:File {path: 'c typé \x17d'});\r").await;
+    terminal.read_until("committed").await;
+    assert_eq!(list_paths(&cluster).await, json!([["b"], ["c d"]]));
+    terminal.read_until("> ").await;
+    terminal.send_keys("CREATE (:File {path: 'e\x12'});\r").await;
+    terminal.read_until("control character").await;
+}
+
+#[tokio::test]
+async fn the_shell_leaves_canonical_mode_again_after_a_suspension() {
+    let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", server.local_addr().unwrap());
+    let mut terminal = Terminal::start_shell(&url, "main").await;
+    terminal.send_keys("RETURN 1;\r").await;
+    let _connection = server.accept().await.unwrap();
+    // A parent shell does this when it suspends and resumes a job.
+    let mut mode = tcgetattr(&terminal.keyboard).unwrap();
+    mode.local_flags.insert(LocalFlags::ICANON);
+    tcsetattr(&terminal.keyboard, SetArg::TCSANOW, &mode).unwrap();
+    let process_id = Pid::from_raw(terminal.shell.id().unwrap() as i32).unwrap();
+    kill_process(process_id, Signal::CONT).unwrap();
+    let deadline = Instant::now() + OUTPUT_TIMEOUT / 3;
+    while tcgetattr(&terminal.keyboard).unwrap().local_flags.contains(LocalFlags::ICANON) {
+        assert!(Instant::now() < deadline, "the terminal is still in canonical mode");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
 }

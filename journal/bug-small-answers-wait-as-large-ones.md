@@ -15,6 +15,6 @@ the lock of the branch's state.
 then took the whole core, and most lookups were refused. The pause follows the duration of the whole read again. With that and a
 [longer queue for small reads](bug-probes-of-dead-members-collapse-reads.md), the scenario meets its limits on eight seeds.
 
-**Cost.** A large read that is refused has built 256 KiB of its answer.
+**Cost.** A large read [builds the first 256 KiB of its answer twice](bug-waiting-large-reads-hold-rows.md).
 
 **Tests.** `reads_with_high_limits_and_small_answers_are_not_throttled`, `a_replica_builds_one_large_answer_for_each_thread_and_throttles_the_excess`.

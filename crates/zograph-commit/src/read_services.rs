@@ -2,6 +2,7 @@
 
 use zograph_cluster::Service;
 
+use crate::context::ReadQueues;
 use crate::read_routing::{
     BranchAddress, ConfirmSequence, DescribeReplica, ForwardRead, ProbeReplica,
 };
@@ -58,8 +59,14 @@ impl Node {
 }
 
 impl Branch {
-    /// Waits until a forwarded read of [`ReadClass::Large`](crate::ReadClass) may build the rest of a
-    /// large answer. For any other read it returns at once.
+    /// Whether the current task is a forwarded read of [`ReadClass::Large`](crate::ReadClass) that must
+    /// call [`admit_large_answer`](Self::admit_large_answer) before it builds a large answer.
+    pub fn lacks_large_answer_permit(&self) -> bool {
+        ReadQueues::lacks_large_answer_permit()
+    }
+
+    /// Waits until a forwarded read of [`ReadClass::Large`](crate::ReadClass) may build a large answer.
+    /// For any other read it returns at once.
     pub async fn admit_large_answer(&self) -> crate::Result<()> {
         let admission = self.0.scope.context.read_queues.admit_large_answer().await;
         admission.map_err(|_| self.0.read_router.create_overload_error())

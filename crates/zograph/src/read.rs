@@ -65,7 +65,9 @@ struct Reader<'a> {
     request: &'a ReadRequest,
     snapshot: &'a Snapshot,
     schema: &'a Schema,
+    /// The size of the rows of all operations so far. One task updates it.
     response_bytes: AtomicUsize,
+    max_response_bytes: usize,
 }
 
 impl Reader<'_> {
@@ -101,30 +103,18 @@ impl Reader<'_> {
         // Equal shares keep the page boundaries independent of the order in which reads complete.
         let max_page_bytes = MAX_RESPONSE_BYTES / self.request.requests.len();
         let (mut page, mut row_count, mut page_bytes) = (P::new(table, version, index), 0, 0);
-        let mut is_admitted = false;
-        let last_key = loop {
-            // It breaks without a key when the answer becomes large.
-            let visit = scanner.visit_entries(|key, value| {
-                match page.push_row(table, direction, key, value.unwrap_or_default()) {
-                    Ok(bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + bytes),
-                    Err(error) => return ControlFlow::Break(Err(error)),
-                }
-                if row_count == limit || page_bytes >= max_page_bytes {
-                    return ControlFlow::Break(Ok(Some(Bytes::copy_from_slice(key))));
-                }
-                let response_bytes = self.response_bytes.load(Ordering::Relaxed) + page_bytes;
-                match !is_admitted && response_bytes > MAX_SMALL_RESPONSE_BYTES {
-                    true => ControlFlow::Break(Ok(None)),
-                    false => ControlFlow::Continue(()),
-                }
-            });
-            match visit.await?.transpose()? {
-                Some(None) => Box::pin(self.cursors.branch.admit_large_answer()).await?,
-                last_key => break last_key.flatten(),
+        let visit = scanner.visit_entries(|key, value| {
+            let row_bytes = page.push_row(table, direction, key, value.unwrap_or_default());
+            match row_bytes.and_then(|bytes| self.count_bytes(bytes).map(|()| bytes)) {
+                Ok(bytes) => (row_count, page_bytes) = (row_count + 1, page_bytes + bytes),
+                Err(error) => return ControlFlow::Break(Err(error)),
             }
-            is_admitted = true;
-        };
-        self.count_bytes(page_bytes)?;
+            match row_count == limit || page_bytes >= max_page_bytes {
+                true => ControlFlow::Break(Ok(Bytes::copy_from_slice(key))),
+                false => ControlFlow::Continue(()),
+            }
+        });
+        let last_key = visit.await?.transpose()?;
         if let Some(last_key) = last_key
             && scanner.visit_entries(|_, _| ControlFlow::Break(())).await?.is_some()
         {
@@ -135,13 +125,15 @@ impl Reader<'_> {
         page.finish(None)
     }
 
-    /// Counts the size of a page. Every operation may pass its share by one row, so the total has
-    /// a limit of its own.
-    fn count_bytes(&self, page_bytes: usize) -> Result<()> {
-        if self.response_bytes.fetch_add(page_bytes, Ordering::Relaxed) > 2 * MAX_RESPONSE_BYTES {
+    /// Counts the size of a row, and fails if the earlier ones exceed `max_response_bytes`.
+    #[inline]
+    fn count_bytes(&self, row_bytes: usize) -> Result<()> {
+        let previous_bytes = self.response_bytes.load(Ordering::Relaxed);
+        self.response_bytes.store(previous_bytes + row_bytes, Ordering::Relaxed);
+        if previous_bytes > self.max_response_bytes {
             let message = format!(
                 "the rows of the response exceed {} bytes; send fewer `requests`",
-                2 * MAX_RESPONSE_BYTES
+                self.max_response_bytes
             );
             return Err(Error::new(ErrorCode::LimitExceeded, message));
         }
@@ -188,12 +180,24 @@ async fn read_pages<P: Page>(
     snapshot: &Snapshot,
 ) -> Result<P::Response> {
     let schema = Schema::read_snapshot(snapshot).await?;
-    let response_bytes = AtomicUsize::new(0);
     let positions = &cursors.positions;
-    let reader = Reader { cursors, request, snapshot, schema: &schema, response_bytes };
-    let reads =
-        (0..positions.len()).map(|index| reader.read_page::<P>(index, positions[index].as_ref()));
-    P::build_response(snapshot.version(), run_concurrently(reads).await?)
+    loop {
+        let needs_permit = cursors.branch.lacks_large_answer_permit();
+        // Every operation may pass its share by one row, so the total has a limit of its own.
+        let max_response_bytes =
+            if needs_permit { MAX_SMALL_RESPONSE_BYTES } else { 2 * MAX_RESPONSE_BYTES };
+        let (schema, response_bytes) = (&schema, AtomicUsize::new(0));
+        let reader =
+            Reader { cursors, request, snapshot, schema, response_bytes, max_response_bytes };
+        let read_page = |index| reader.read_page::<P>(index, positions[index].as_ref());
+        let result = run_concurrently((0..positions.len()).map(read_page)).await;
+        let is_large = reader.response_bytes.load(Ordering::Relaxed) > max_response_bytes;
+        if result.is_ok() || !needs_permit || !is_large {
+            return P::build_response(snapshot.version(), result?);
+        }
+        // The read starts again with the permit, so it holds no rows and no blocks while it waits.
+        Box::pin(cursors.branch.admit_large_answer()).await?;
+    }
 }
 
 /// Returns the JSON of [`read_pages`], from the response cache if `request` states a version.

@@ -145,6 +145,10 @@ impl ReadQueues {
         output
     }
 
+    pub(crate) fn lacks_large_answer_permit() -> bool {
+        LARGE_ANSWER_PERMIT.try_with(|permit| !permit.initialized()).unwrap_or(false)
+    }
+
     /// Waits for the permit of the current large read. Outside one it returns at once.
     pub(crate) async fn admit_large_answer(&self) -> Result<(), Refusal> {
         let Ok(permit) = LARGE_ANSWER_PERMIT.try_with(Arc::clone) else { return Ok(()) };

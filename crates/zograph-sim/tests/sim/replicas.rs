@@ -1,16 +1,18 @@
 //! Replicas that make the reads of writes for the committer.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde_json::{Value as Json, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use zograph::RowCounts;
 use zograph_commit::Counter;
 use zograph_sim::environment::{
     Cluster, ClusterOptions, Hardware, Server, StoreFault, StoreOperation, simulate,
 };
+use zograph_table::{MemoryBudget, MemoryClass};
 
 use crate::scenario::*;
 
@@ -250,4 +252,59 @@ fn a_committer_keeps_its_role_if_no_server_can_read_files() {
             assert_eq!(cluster.find_committer(zograph::MAIN_BRANCH), committer);
         }
     });
+}
+
+#[test]
+fn large_reads_hold_no_rows_while_they_wait_for_their_permit() {
+    const LIST_COUNT: u32 = 16;
+    let hardware = Hardware { thread_count: 1, ..Hardware::default() };
+    let options = ClusterOptions { hardware: Some(hardware), ..create_options(3) };
+    let report = simulate(1, |simulator| async move {
+        let cluster = &*Cluster::start(simulator, options);
+        let server = cluster.get_server(0);
+        server.call(|database| async move { database.create_main().await }).await.unwrap().unwrap();
+        let (id, text) =
+            (json!({"name": "id", "type": "int64"}), json!({"name": "text", "type": "string"}));
+        let mut mutations = vec![
+            json!({"op": "create_table", "table": "Item", "kind": "node", "primary_key": "id", "columns": [id]}),
+            json!({"op": "create_table", "table": "Link", "kind": "edge", "from": "Item", "to": "Item", "columns": [text]}),
+        ];
+        for index in 0..LIST_COUNT * 20 {
+            let row = json!({"from": index % LIST_COUNT, "to": index, "text": "x".repeat(10_000)});
+            mutations.push(json!({"op": "upsert", "table": "Item", "row": {"id": index}}));
+            mutations.push(json!({"op": "upsert", "table": "Link", "row": row}));
+        }
+        commit_request(cluster, json!({"mutations": mutations})).await;
+        let lists = (0..LIST_COUNT).map(|id| json!({"op": "edges", "table": "Link", "from": id}));
+        let request = &json!({"requests": Vec::from_iter(lists)});
+        let send_read = async |index: usize| {
+            let request = serde_json::from_value(request.clone()).unwrap();
+            let server = cluster.get_server(index % cluster.count_servers());
+            let call = server.call(|database| async move { database.read_json(request).await });
+            call.await.unwrap().unwrap().len()
+        };
+        let answer_bytes = send_read(0).await;
+        assert!(answer_bytes > 3_000_000, "{answer_bytes}");
+
+        let get_memory = |index| {
+            let server = cluster.get_server(index);
+            server.call(|database| async move { database.node().tables().memory().clone() })
+        };
+        let budgets = join_all((0..cluster.count_servers()).map(get_memory)).await;
+        let (mut reads, mut peak_bytes) = (pin!(join_all((0..36).map(send_read))), 0);
+        let sizes = loop {
+            if let Ok(sizes) = timeout(Duration::from_millis(1), &mut reads).await {
+                break sizes;
+            }
+            let count_bytes = |budget: &MemoryBudget| {
+                budget.get_used_bytes(MemoryClass::Request)
+                    + budget.get_used_bytes(MemoryClass::SmallRead)
+            };
+            peak_bytes = peak_bytes.max(budgets.iter().flatten().map(count_bytes).sum());
+        };
+        assert_eq!(sizes, [answer_bytes; 36]);
+        // The rows that a waiting read has dropped stay reserved, which is about 0.5 MB.
+        assert!((1..6 * answer_bytes).contains(&peak_bytes), "{peak_bytes} bytes");
+    });
+    assert_eq!(report.violations, [""; 0]);
 }

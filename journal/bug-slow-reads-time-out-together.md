@@ -17,5 +17,8 @@ early, and the last are `throttled`.
 **Test.** `an_overload_of_slow_reads_is_throttled_and_half_of_the_thread_gives_answers`,
 `an_endless_read_exceeds_its_limit_and_does_not_block_shorter_ones`.
 
-**Open.** On a real server the same load still gets only 7 to 9 answers in 45 s, and the other queries are `throttled`. The cause is not known, and no fix was tried.
-`test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answers` shows it.
+**Second cause.** On a real server the same load still got only 7 to 12 answers. A query's rows run in a `FuturesUnordered`, which polls only those that have been woken, and the runtime
+defers the wake-up of a yield. A poll before that did no work, so it counted as a wait for the store, and the query gave its thread to the next. All ran in turn again. The unit test had no such rows.
+
+**Second fix.** A query keeps its thread, and is not polled, until its yield has ended. The oldest long query gets one longer slice instead of several polls. The same load then got 42 answers
+in 45 s, against 12 with the earlier rule (one run each, dev build). The unit test's query now runs in a `FuturesUnordered`.

@@ -85,7 +85,7 @@ async def test_idle_connections_yield_their_descriptors_to_new_ones(cluster):
     await server.commit_mutations(create_table("Item"))
 
 
-@pytest.mark.known_issue(is_timing_dependent=True)
+@pytest.mark.exclusive
 async def test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answers(cluster):
     """Each client repeats a query of about 1 s. The control has 4 clients instead of 48."""
     client_count, duration_s = 4 if cluster.is_control else 48, 45

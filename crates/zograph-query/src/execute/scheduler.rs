@@ -6,10 +6,11 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed, Ordering::SeqCst};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use zograph_commit::{Error, ErrorCode};
@@ -35,11 +36,43 @@ pub(crate) struct Scheduler {
     work_units: AtomicUsize,
     /// The work before that.
     earlier_work_units: AtomicUsize,
+    /// What the current slice has beyond `WORK_UNITS_PER_SLICE`.
+    extra_slice_units: AtomicUsize,
     /// The futures that wait in all [`super::concurrent`] queues.
     pub(super) queued_count: AtomicUsize,
     /// The time from which the time limit counts, if that is not the start of the query.
     timeout_start: Mutex<Option<Instant>>,
     pub(super) has_waited_for_keys: AtomicBool,
+}
+
+/// A yield that lasts until the runtime has run other tasks, however often its task is polled. The
+/// parts of a query are woken at the same time.
+#[derive(Default)]
+struct Yield {
+    has_ended: AtomicBool,
+    task_waker: AtomicWaker,
+}
+
+impl Wake for Yield {
+    fn wake(self: Arc<Self>) {
+        self.has_ended.store(true, SeqCst);
+        self.task_waker.wake();
+    }
+}
+
+impl Yield {
+    fn start(task_waker: &Waker) -> Arc<Self> {
+        let state = Arc::<Self>::default();
+        state.task_waker.register(task_waker);
+        let waker = Waker::from(state.clone());
+        let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&waker));
+        state
+    }
+
+    fn is_pending(&self, task_waker: &Waker) -> bool {
+        self.task_waker.register(task_waker);
+        !self.has_ended.load(SeqCst)
+    }
 }
 
 impl Scheduler {
@@ -56,7 +89,7 @@ impl Scheduler {
     }
 
     pub(super) fn is_slice_used(&self) -> bool {
-        self.work_units.load(Relaxed) >= WORK_UNITS_PER_SLICE
+        self.work_units.load(Relaxed) >= WORK_UNITS_PER_SLICE + self.extra_slice_units.load(Relaxed)
     }
 
     /// Returns `Pending`, and schedules a wake-up, if the time slice is used up.
@@ -126,25 +159,28 @@ impl Scheduler {
     ) -> Result<T> {
         let query = pin!(query);
         let (mut sliced, mut entry) = (pin!(self.run_in_slices(query)), ticket.add_entry());
+        let mut current_yield: Option<Arc<Yield>> = None;
         let mut ordered = poll_fn(|context| {
-            for _ in 0..BACKLOG_SLICE_COUNT {
-                if !entry.request_thread(context.waker()) {
-                    zograph_store::record_wait(zograph_store::Phase::Queue);
-                    break;
-                }
-                let start = Instant::now();
-                let poll = TICKET.sync_scope(ticket.clone(), || sliced.as_mut().poll(context));
-                entry.record_thread_time(start.elapsed());
-                // A query that keeps its position must be woken, also if it waits for the store.
-                if poll.is_ready() || self.poll_slice(context).is_ready() {
-                    entry.release_thread();
-                    return poll;
-                }
-                if !entry.has_backlog() {
-                    break;
-                }
+            // A poll before the yield ends would find no work, and look like a wait for the store.
+            if current_yield.as_ref().is_some_and(|it| it.is_pending(context.waker()))
+                || !entry.request_thread(context.waker())
+            {
+                zograph_store::record_wait(zograph_store::Phase::Queue);
+                return Poll::Pending;
             }
-            Poll::Pending
+            let slice_count = if entry.has_backlog() { BACKLOG_SLICE_COUNT } else { 1 };
+            self.extra_slice_units.store((slice_count - 1) * WORK_UNITS_PER_SLICE, Relaxed);
+            let start = Instant::now();
+            let poll = TICKET.sync_scope(ticket.clone(), || sliced.as_mut().poll(context));
+            entry.record_thread_time(start.elapsed());
+            // A query that keeps its position must be woken, also if it waits for the store.
+            current_yield =
+                (poll.is_pending() && self.is_slice_used()).then(|| Yield::start(context.waker()));
+            match current_yield {
+                Some(_) => zograph_store::record_wait(zograph_store::Phase::Queue),
+                None => entry.release_thread(),
+            }
+            poll
         });
         let reviewed = pin!(async {
             loop {
@@ -199,7 +235,8 @@ fn reject_overload<T>() -> Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
+    use futures::stream::FuturesUnordered;
+    use futures::{FutureExt, StreamExt};
     use tokio::time::{advance, sleep};
     use zograph_store::{RequestTimer, Runtime};
 
@@ -219,6 +256,8 @@ mod tests {
             }
             Ok(())
         };
+        // Like the rows of a query, it is polled only after its own waker has been woken.
+        let query = async { FuturesUnordered::from_iter([query]).next().await.unwrap() };
         let ticket = Arc::new(Ticket::new(move || queue.clone()));
         let read = pin!(scheduler.run_read(Limits::READ, ticket, query));
         let result = RequestTimer::default().measure_future(read).await;

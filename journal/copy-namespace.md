@@ -18,7 +18,7 @@ that head first, and a read of a missing head already did. Only a read of the to
 
 Four keys stay shared. `heads/main` and its marker exist in any database, and are only created or swapped conditionally. `last-backup` counts only if it equals the state, and `key-counter` only grows.
 
-**Limits.** Another tool's snapshot of the same copy is the same database with the same keys, which no design can tell apart. A destination of release 0.2.0 keeps its keys, since
+**Limits.** Another tool's snapshot of the same copy is the same database with the same keys, which no design can tell apart; a backup [repairs it afterwards](bug-paused-backup-damages-snapshot.md). A destination of release 0.2.0 keeps its keys, since
 renaming means copying everything; its delayed puts can still reach a database that is not a copy.
 
 **Tests:** `delayed_deletion_of_a_backup_spares_a_restored_earlier_backup`, `delayed_put_of_a_backup_changes_nothing_in_a_new_database`.

@@ -34,7 +34,7 @@ impl AttemptMarker {
         Ok(Self(key))
     }
 
-    async fn is_stored(&self, store: &Store) -> Result<bool> {
+    pub(super) async fn is_stored(&self, store: &Store) -> Result<bool> {
         Ok(read_optional_object(store, &self.0).await?.is_some())
     }
 

@@ -163,33 +163,52 @@ pub async fn back_up_database(
     if !copy_id.is_copy_of(source_id) {
         return Err(create_refusal("holds another database"));
     }
-    let node_options =
-        NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
-    let destination_node = source.create_node_for_store(destination, node_options);
-    // From here on, no request can change an object that another database there relies on.
-    let destination = destination_node.store().clone();
-    destination.initialize_namespace(|| copy_id.get_key_namespace());
-    let copier = Arc::new(Copier::new(source.clone(), destination.clone(), options.buffer_bytes));
-    let backup = Backup {
-        source: source.clone(),
-        destination_node,
-        destination,
-        copy_id,
-        options,
-        copier,
-        may_have_published: AtomicBool::new(false),
-        write_id: generate_write_id(source.store().runtime()),
+    let backup = Backup::new(source, &destination, copy_id, options);
+    let error = match backup.run_to_end().await {
+        Ok(report) => return Ok(report),
+        Err(error) if !backup.may_have_published.load(Relaxed) => return Err(error),
+        Err(error) => error,
     };
-    backup.run_to_end().await.map_err(|error| {
-        let is_unknown = error.code.is_fault() && error.code != ErrorCode::Damaged;
-        match is_unknown && backup.may_have_published.load(Relaxed) {
-            true => Error::new(ErrorCode::OutcomeUnknown, error.message),
-            false => error,
-        }
-    })
+    // A snapshot of this copy has the same keys, so delayed swaps and deletions may have damaged it.
+    if error == create_replaced_error() && backup.check_destination_id().await.is_ok() {
+        let options = BackupOptions { rescan: true, ..options };
+        let outcome = match Backup::new(source, &destination, copy_id, options).run_to_end().await {
+            Ok(_) => "so it has been replaced by a new backup".to_owned(),
+            Err(error) => format!("and a new backup has failed: {error}"),
+        };
+        let message = format!(
+            "the destination was rolled back during this backup, whose delayed requests may have \
+             damaged it, {outcome}"
+        );
+        return Err(Error::new(ErrorCode::Conflict, message));
+    }
+    match error.code.is_fault() && error.code != ErrorCode::Damaged {
+        true => Err(Error::new(ErrorCode::OutcomeUnknown, error.message)),
+        false => Err(error),
+    }
 }
 
 impl Backup {
+    fn new(source: &Node, store: &Store, copy_id: DatabaseId, options: BackupOptions) -> Self {
+        let node_options =
+            NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
+        let destination_node = source.create_node_for_store(store.clone(), node_options);
+        // From here on, no request can change an object that another database there relies on.
+        let destination = destination_node.store().clone();
+        destination.initialize_namespace(|| copy_id.get_key_namespace());
+        let copier = Copier::new(source.clone(), destination.clone(), options.buffer_bytes);
+        Self {
+            source: source.clone(),
+            destination_node,
+            destination,
+            copy_id,
+            options,
+            copier: Arc::new(copier),
+            may_have_published: AtomicBool::new(false),
+            write_id: generate_write_id(source.store().runtime()),
+        }
+    }
+
     async fn run_to_end(&self) -> Result<BackupReport> {
         let mut attempt_count = 1;
         let published = loop {
@@ -452,8 +471,17 @@ impl Backup {
         self.may_have_published.store(true, Relaxed);
         let tokens_hash = tokens_hash.or(previous_tokens_hash);
         let state =
-            publication::publish(&self.destination, state, replacements.clone(), tokens_hash)
-                .await?;
+            match publication::publish(&self.destination, state, replacements.clone(), tokens_hash)
+                .await
+            {
+                // The state has been swapped in a snapshot that lacks the parts.
+                Err(Error { code: ErrorCode::Damaged, .. })
+                    if !marker.is_stored(&self.destination).await? =>
+                {
+                    return Err(create_replaced_error());
+                }
+                state => state?,
+            };
         self.check_destination_id().await?;
         marker.check_after_publication(&self.destination, state, replacements).await?;
         // A change of the tokens needs no swap of the state, and keeps them from being replaced.

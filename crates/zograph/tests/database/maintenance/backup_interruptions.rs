@@ -230,40 +230,59 @@ async fn paused_backup_deletes_no_object_of_a_database_that_replaced_its_destina
 /// A deletion has no condition, and the restored database has the same file IDs.
 #[tokio::test(start_paused = true)]
 async fn delayed_deletion_of_a_backup_spares_a_restored_earlier_backup() {
-    restore_beside_paused_backup(false).await;
+    restore_beside_paused_backup(Restore::Backup).await;
 }
 
-/// A known issue: a snapshot has the keys of its original.
+/// A snapshot has the keys of its original, so the delayed requests reach it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "deleted files of the restored database")]
-async fn delayed_deletion_of_a_backup_spares_a_restored_snapshot() {
-    restore_beside_paused_backup(true).await;
+async fn delayed_requests_of_a_backup_leave_a_restored_snapshot_undamaged() {
+    restore_beside_paused_backup(Restore::Snapshot).await;
+}
+
+/// A known issue: no backup may replace that database, and the source no longer has its files.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has damaged the restored database")]
+async fn delayed_requests_of_a_backup_spare_a_restored_snapshot_that_is_promoted() {
+    restore_beside_paused_backup(Restore::PromotedSnapshot).await;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Restore {
+    Backup,
+    Snapshot,
+    PromotedSnapshot,
 }
 
 /// Pauses a backup at each request, and meanwhile restores the destination from a snapshot or a backup of it.
-async fn restore_beside_paused_backup(is_snapshot: bool) {
+async fn restore_beside_paused_backup(restore: Restore) {
     for request_count in 1.. {
         let (source, destination) = create_backup_with_expired_objects().await;
         let restored = source.create_empty_store();
-        if is_snapshot {
-            destination.copy_objects_to(&restored).await;
-        } else {
+        if restore == Restore::Backup {
             try_backup(&destination, &restored).await.unwrap();
+        } else {
+            destination.copy_objects_to(&restored).await;
+        }
+        if restore == Restore::PromotedSnapshot {
+            restored.start_process().get_branch("main").resolve_write("w", true).await.unwrap();
         }
         let (process, connection) = (source.start_process(), destination.start_process());
         let mut backup = Box::pin(run_backup(&process, &connection, Default::default()));
         if !connection.pause_during(request_count, &mut backup).await {
-            break;
+            return assert!(request_count > 30);
         }
         delete_all_objects(&destination).await;
         restored.copy_objects_to(&destination).await;
         connection.resume();
         let result = backup.await;
-        if is_snapshot && result.is_ok() {
-            destination.assert_undamaged().await;
-        } else if !restored.list_keys("data/").is_subset(&destination.list_keys("data/")) {
-            assert!(result.is_err(), "request {request_count}");
-            panic!("request {request_count} deleted files of the restored database");
+        let report = destination.start_process().database.verify(parse(json!({}))).await;
+        assert!(
+            report.as_ref().is_ok_and(|report| report.problems.is_empty()),
+            "request {request_count} has damaged the restored database: {result:?}, {report:?}"
+        );
+        if !restored.list_keys("data/").is_subset(&destination.list_keys("data/")) {
+            assert!(restore == Restore::Snapshot, "request {request_count} has deleted files");
+            assert_eq!(dump_database(&destination).await, dump_database(&source).await);
         }
     }
 }

@@ -7,6 +7,8 @@
 mod hidden_names;
 mod repair;
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
@@ -28,6 +30,11 @@ pub enum NameSelection<'a> {
     Unarchived,
     /// The active names, and the others whose entry was written after this position of `main`.
     ChangedAfter(u64),
+}
+
+/// Any other entry of `name` is greater.
+fn create_initial_entry(name: String) -> NameEntry {
+    NameEntry { name, sequence: 0, state: NameState::Active }
 }
 
 impl Snapshot {
@@ -103,16 +110,12 @@ impl Node {
         &'a self,
         selection: NameSelection<'a>,
     ) -> Result<Vec<NameEntry>> {
-        let mut entries = match self.read_catalog(selection).await {
-            Ok(Some(entries)) if !self.has_lost_updates(selection, &entries).await? => entries,
+        let mut entries = match self.read_current_catalog(selection).await {
+            Ok(Some(entries)) => entries,
             Err(error) if error.code != ErrorCode::Damaged => return Err(error),
             _ => self.create_initial_entries().await?,
         };
-        entries.push(NameEntry {
-            name: MAIN_BRANCH.to_owned(),
-            sequence: 0,
-            state: NameState::Active,
-        });
+        entries.push(create_initial_entry(MAIN_BRANCH.to_owned()));
         let escape_name = |name: &str| BranchName::format_key("", name);
         entries.sort_by_cached_key(|entry| escape_name(&entry.name));
         if let NameSelection::Active { after, limit } = selection {
@@ -121,6 +124,24 @@ impl Node {
             entries.truncate(limit);
         }
         Ok(entries)
+    }
+
+    /// Like [`read_catalog`](Self::read_catalog), but also `None` if the catalog has lost an update.
+    async fn read_current_catalog(
+        &self,
+        selection: NameSelection<'_>,
+    ) -> Result<Option<Vec<NameEntry>>> {
+        let Some(mut entries) = self.read_catalog(selection).await? else { return Ok(None) };
+        let witnesses = self.list_unmatched_witnesses(selection, &entries).await?;
+        if self.has_lost_updates(&witnesses).await? {
+            return Ok(None);
+        }
+        if let NameSelection::Active { .. } = selection {
+            // A repair may have entered one of these names since `entries` were read.
+            let names = BTreeSet::from_iter(witnesses.into_iter().map(|witness| witness.name));
+            entries.extend(names.into_iter().map(create_initial_entry));
+        }
+        Ok(Some(entries))
     }
 
     /// Returns the number of rows in the largest run of the catalog.
@@ -132,11 +153,10 @@ impl Node {
         Ok(snapshot.get_layers(NAME_TREE).iter().map(count_rows).max().unwrap_or(0) as usize)
     }
 
-    /// Any other entry of the same name is greater than one of these.
     async fn create_initial_entries(&self) -> Result<Vec<NameEntry>> {
         let names = self.list_branch_names(None, usize::MAX).await?;
         let names = names.iter().map(ToString::to_string).filter(|name| name != MAIN_BRANCH);
-        Ok(names.map(|name| NameEntry { name, sequence: 0, state: NameState::Active }).collect())
+        Ok(names.map(create_initial_entry).collect())
     }
 
     /// Enters the stored names if the catalog is incomplete, as it is after the upgrade to format 3. Any

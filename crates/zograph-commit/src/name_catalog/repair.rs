@@ -62,14 +62,14 @@ impl Snapshot {
 }
 
 impl Node {
-    /// Returns whether a witness shows that the catalog has lost an update, which `entries`, the result
-    /// of `selection`, may therefore lack. Its cost follows the selected names.
+    /// Lists the witnesses of the updates that `entries`, the result of `selection`, may lack. Its cost
+    /// follows the selected names.
     #[boxed_future]
-    pub(super) async fn has_lost_updates<'a>(
+    pub(super) async fn list_unmatched_witnesses<'a>(
         &'a self,
         selection: NameSelection<'a>,
         entries: &'a [NameEntry],
-    ) -> Result<bool> {
+    ) -> Result<Vec<Witness>> {
         let (start_after, end, min_position) = match selection {
             NameSelection::Active { after, limit } => {
                 let last = entries.last().filter(|_| entries.len() >= limit);
@@ -92,11 +92,16 @@ impl Node {
                 None => entry.state != NameState::Active,
             })
         });
+        Ok(witnesses)
+    }
+
+    /// Returns whether one of `witnesses` shows that the catalog has lost an update.
+    #[boxed_future]
+    pub(super) async fn has_lost_updates<'a>(&'a self, witnesses: &'a [Witness]) -> Result<bool> {
         if witnesses.is_empty() {
             return Ok(false);
         }
         // This read follows the listing, so it has the entry of every listed deactivation.
-        let witnesses = &witnesses;
         let check_all = |it: Snapshot| async move { it.check_witnesses(witnesses).await };
         let results = self.get_branch(MAIN_BRANCH)?.read_system_trees(check_all).await?;
         let check_witness = |(index, is_satisfied): (usize, bool)| async move {
@@ -114,10 +119,8 @@ impl Node {
     /// Returns whether the catalog counts as complete, but has lost an update that `selection` needs.
     #[boxed_future]
     pub async fn is_catalog_outdated<'a>(&'a self, selection: NameSelection<'a>) -> Result<bool> {
-        match self.read_catalog(selection).await? {
-            Some(entries) => self.has_lost_updates(selection, &entries).await,
-            None => Ok(false),
-        }
+        let Some(entries) = self.read_catalog(selection).await? else { return Ok(false) };
+        self.has_lost_updates(&self.list_unmatched_witnesses(selection, &entries).await?).await
     }
 
     /// Enters every stored name again. Until that has ended, other operations list the store.

@@ -256,6 +256,24 @@ async fn listings_have_the_branches_that_a_restored_main_lacks() {
     }
 }
 
+/// The listing reads the catalog before the name is entered, and checks its witness afterwards.
+#[tokio::test(start_paused = true)]
+async fn a_listing_beside_the_repair_of_the_catalog_has_the_branch_that_it_enters() {
+    let (original, _) = restore_main_before_fork("new", false).await;
+    for request_count in 1.. {
+        let cluster = original.clone_store().await;
+        let process = cluster.start_process();
+        let mut listing = Box::pin(process.database.node().list_branches(None, 100));
+        if !process.pause_during(request_count, &mut listing).await {
+            return assert!(request_count > 3);
+        }
+        cluster.start_process().database.node().rebuild_catalog().await.unwrap();
+        process.resume();
+        let names = Vec::from_iter(listing.await.unwrap().into_iter().map(|it| it.name));
+        assert_eq!(names, ["main", "new", "source"], "request {request_count}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn backups_and_collections_enter_the_names_that_a_restored_main_lacks() {
     for (name, is_deleted) in [("old", false), ("new", false), ("old", true), ("new", true)] {

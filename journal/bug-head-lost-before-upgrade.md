@@ -11,6 +11,7 @@
 
 **Cost.** One listing of the intents that skips to the next branch after each page, and one listing in each `verify --all-branches`.
 
-**Limits.** In a database that `88436a9` has upgraded, such a branch has the same objects as one that was given up.
+**Second fix.** In a database that `88436a9` has upgraded, such a branch has the same objects as one that was given up, so it cannot count as damage.
+`verify --all-branches` now lists both kinds as `headless_branches`, with the same listing of the intents.
 
-**Test.** `test_head_lost_before_upgrade_is_reported`.
+**Test.** `test_head_lost_before_upgrade_is_reported`, `verification_lists_a_branch_without_a_head_and_a_marker`.

@@ -9,10 +9,10 @@ use tokio::time::timeout;
 use zograph_store::boxed_future;
 
 use super::HeadTracker;
-use crate::Result;
 use crate::format::{Epoch, Head, NameEntry, NameState, decode_row};
 use crate::name_witness::{Witness, has_activation_witness};
 use crate::operations::Deactivation;
+use crate::{Error, ErrorCode, Result};
 
 /// An epoch waits at least this long for the listing of its witness before it also asks `main`.
 const MIN_LISTING_DELAY: Duration = Duration::from_millis(500);
@@ -56,7 +56,17 @@ impl HeadTracker {
     }
 
     async fn activate_for_epoch(self: &Arc<Self>, epoch: Epoch) -> Result<()> {
-        if let Some(inactive_sequence) = self.activate_entry(epoch.sequence).await?
+        let inactive_sequence = match self.activate_entry(epoch.sequence).await {
+            // `main` is damaged. Listings find the name by its witness, and enter it after the repair.
+            Err(Error { code: ErrorCode::Damaged, .. }) => {
+                self.check_head_integrity()?;
+                let witness =
+                    Witness::new(&self.create_entry(epoch.sequence, NameState::Active), None);
+                return witness.put_object(self.scope.store()).await;
+            }
+            sequence => sequence?,
+        };
+        if let Some(inactive_sequence) = inactive_sequence
             && let Some(stored) = self.read_head().await?
             // Otherwise `epoch` has ended, and the entry describes a later deletion.
             && (stored.head.sequence < inactive_sequence || stored.head.is_held_by(epoch))

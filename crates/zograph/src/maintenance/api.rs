@@ -118,6 +118,10 @@ pub struct VerifyResponse {
     pub row_count: u64,
     /// Up to 100 findings, each naming an object or a row. Empty if nothing is damaged.
     pub problems: Vec<String>,
+    /// With `all_branches`, the key prefixes of up to 100 branches that have neither a head nor a
+    /// marker. Each was given up, or has lost its head in format 1.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub headless_branches: Vec<String>,
 }
 
 /// A job that runs in the background.

@@ -24,6 +24,7 @@ use crate::Database;
 
 /// Keeps the result of a job below its size limit, whatever the keys in the findings.
 const MAX_PROBLEM_CHARACTERS: usize = 1000;
+const MAX_HEADLESS_BRANCH_COUNT: usize = 100;
 
 /// The check of a table this large takes one core. Smaller ones mostly wait for the store.
 const LARGE_TABLE_BYTES: usize = 4 << 20;
@@ -86,7 +87,10 @@ impl Database {
             }
         });
         let node = self.node().clone();
-        let check_lost_heads = async move { node.check_lost_heads().await };
+        let check_lost_heads = async move {
+            node.check_lost_heads().await?;
+            node.list_headless_prefixes().await
+        };
         let lost_heads =
             request.all_branches.then(|| self.store().runtime().spawn(check_lost_heads));
         let mut names = vec![request.branch];
@@ -115,8 +119,10 @@ impl Database {
         for error in report.record_damage(tokens.await)?.into_iter().flatten() {
             report.record_damage::<()>(Err(error))?;
         }
+        let mut headless_branches = Vec::new();
         if let Some(lost_heads) = lost_heads {
-            report.record_damage(lost_heads.await)?;
+            headless_branches = report.record_damage(lost_heads.await)?.unwrap_or_default();
+            headless_branches.truncate(MAX_HEADLESS_BRANCH_COUNT);
         }
         let truncate = |problem: &String| problem.chars().take(MAX_PROBLEM_CHARACTERS).collect();
         Ok(VerifyResponse {
@@ -126,6 +132,7 @@ impl Database {
             fragment_count: verification.runs.get_fragment_count(),
             row_count,
             problems: report.problems.iter().map(truncate).collect(),
+            headless_branches,
         })
     }
 }

@@ -228,7 +228,11 @@ fn report_verification(result: &VerifyResponse, output: Output) -> Result<()> {
             result.problems.len()
         );
         let problems = result.problems.iter().map(|problem| escape_controls(problem));
-        problems.chain([summary]).collect::<Vec<_>>().join("\n")
+        let headless_branches = result.headless_branches.iter().map(|prefix| {
+            let prefix = escape_controls(prefix);
+            format!("{prefix} has no head: its branch was given up, or lost its head in format 1")
+        });
+        problems.chain(headless_branches).chain([summary]).collect::<Vec<_>>().join("\n")
     })?;
     match result.problems.len() {
         0 => Ok(()),

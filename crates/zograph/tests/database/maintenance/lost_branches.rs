@@ -155,17 +155,37 @@ async fn killed_backup_does_not_free_a_name_that_was_given_up_in_its_destination
     assert_name_stays_unused(&copy, &rows).await;
 }
 
-/// A known issue: the catalog of names is a tree of `main`, whose committer enters every new branch.
+/// The catalog of names is a tree of `main`, so only its witness lists the fork.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fork needs `main`")]
 async fn a_fork_of_a_fork_is_created_while_the_log_of_main_is_damaged() {
     let (cluster, writer) = Cluster::create(1).await;
     writer.fork("release", "main").await;
     cluster.advance_time(std::time::Duration::ZERO).await;
     let prefix = writer.get_branch("main").name().format_intent_prefix();
-    cluster.objects.delete(&Vec::from_iter(cluster.list_keys(&prefix))).await.unwrap();
-    let request = parse(json!({"branch": "fix", "source": "release"}));
-    cluster.start_process().database.create_branch(request).await.expect("the fork needs `main`");
+    let mut intents = cluster.objects.copy_objects();
+    intents.retain(|key, _| key.starts_with(&prefix));
+    cluster.objects.delete(&Vec::from_iter(intents.keys().cloned())).await.unwrap();
+    let (process, request) =
+        (cluster.start_process(), parse(json!({"branch": "fix", "source": "release"})));
+    process.database.create_branch(request).await.expect("the fork needs `main`");
+    process.commit("fix", json!([upsert_file("a", 1)])).await;
+    let list_names = async |cluster: &Cluster| {
+        let branches = cluster.start_process().database.node().list_branches(None, 9).await;
+        Vec::from_iter(branches.unwrap().into_iter().map(|branch| branch.name))
+    };
+    assert_eq!(list_names(&cluster).await, ["fix", "main", "release"]);
+
+    cluster.advance_time(Duration::ZERO).await;
+    for (key, intent) in intents {
+        cluster.objects.put(&key, intent.bytes).await.unwrap();
+    }
+    assert_eq!(list_names(&cluster).await, ["fix", "main", "release"]);
+    let copy = cluster.create_empty_store();
+    try_backup(&cluster, &copy).await.unwrap();
+    for cluster in [cluster, copy] {
+        assert_eq!(list_names(&cluster).await, ["fix", "main", "release"]);
+        cluster.assert_undamaged().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -238,4 +258,16 @@ async fn fork_of_a_given_up_branch_has_diffs_row_histories_and_merges() {
     let reader = cluster.start_process();
     assert_eq!(reader.dump("main", None).await, reader.dump("expected", None).await);
     cluster.assert_undamaged().await;
+}
+
+/// A head that was lost in format 1, and that no upgrade has marked, leaves the same objects.
+#[tokio::test(start_paused = true)]
+async fn verification_lists_a_branch_without_a_head_and_a_marker() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("release", "main").await;
+    assert_eq!(writer.verify_all().await.headless_branches, [""; 0]);
+    delete_head_and_marker_of_release(&cluster).await;
+    let report = cluster.start_process().verify_all().await;
+    let prefix = writer.get_branch("release").name().format_intent_prefix();
+    assert_eq!((report.headless_branches, report.problems), (vec![prefix], vec![]));
 }

@@ -16,17 +16,21 @@ under `unlogged-jobs/` instead of the log. Refusing it was rejected: a restored 
 A reader that cannot write reports an overdue verification as failed without storing that; at first it failed itself. A heartbeat in the future is overdue too.
 A model tester also found that the dry run could open a job without the write ID once another process had promoted the copy, so a cancelled merge committed. It opens none.
 
-**What remains.** A load that is refused for its input, a SCIP import, or a statement that is refused as a job has detached the copy. An input can be read
-only once, and its files need the protection of the job. Refusing all jobs until the promotion would break a load into a restored database.
-`a_load_with_an_invalid_row_does_not_write_to_a_backup` is expected to fail.
+**Third fix.** A load, an import or an update job opened its job before it could refuse its input. In a backup, each now prepares its write once without a job,
+for up to 5 s, and returns a refusal of that run. The real job is unchanged. Opening it only before the commit was rejected: until then it could be neither
+polled nor cancelled, and nothing would protect its files and generated keys.
+
+**What remains.** A refusal after those 5 s, a direct load of a pipe or stream, which can be read only once, and an import that first creates its tables.
+Refusing all jobs until the promotion would break a load into a restored database. `a_stream_with_an_invalid_row_does_not_write_to_a_backup` is expected to fail.
 
 **Cost.** After a failover to a copy, an unknown write ID has no status until the first write. That write is evaluated twice, and such a merge is planned twice. A dry run on a backup
-ends with the request's time limit.
+ends with the request's time limit. A job that promotes a copy starts up to 5 s later. Its dry run can leave unreferenced files, and the next backup then scans every branch.
 
 **Test.** `status_calls_replays_and_listings_of_jobs_do_not_write_to_a_backup`, `refused_writes_and_dry_runs_of_collections_do_not_write_to_a_backup`,
 `a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it`, `a_slow_dry_run_of_a_merge_does_not_write_to_a_backup`,
 `verification_jobs_do_not_write_to_a_backup`, `refused_forks_do_not_write_to_a_backup`, `refused_merges_do_not_write_to_a_backup`,
-`loads_with_a_failed_guard_or_an_unknown_table_do_not_write_to_a_backup`, `a_commit_that_exceeds_a_limit_does_not_write_to_a_backup`.
+`loads_with_a_failed_guard_or_an_unknown_table_do_not_write_to_a_backup`, `a_commit_that_exceeds_a_limit_does_not_write_to_a_backup`,
+`loads_that_are_refused_for_their_input_do_not_write_to_a_backup`, `a_statement_that_is_refused_as_a_job_does_not_write_to_a_backup`.
 
 **Regression.** A model tester found that a promoted copy which had lost its state refused status calls too. Such a copy refuses nothing now; only a restore
 and a dry run of a merge avoid their jobs there (`a_promoted_copy_that_has_lost_its_state_answers_status_calls`).

@@ -72,7 +72,7 @@ impl KeyGenerator {
 
     /// Creates a generator for an evaluation whose effects are discarded. It returns the keys that a
     /// reservation would get, and writes nothing.
-    pub(crate) fn for_dry_run(store: Store) -> Self {
+    pub fn for_dry_run(store: Store) -> Self {
         let generator = Self::new(store);
         generator.0.lock().is_dry_run = true;
         generator

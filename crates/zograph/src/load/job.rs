@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use zograph_commit::{
-    Error, ErrorCode, Job, JobProgress, JobRequest, Result, Snapshot, Transaction,
+    Error, ErrorCode, Job, JobProgress, JobRequest, KeyGenerator, Result, Snapshot, Transaction,
 };
-use zograph_formats::Input;
+use zograph_formats::{Input, Source};
 use zograph_graph::{Graph, MutationBatch, Schema};
 use zograph_store::boxed_future;
+use zograph_table::FileNamer;
 
 use super::build::build_plan;
 use super::cascade::Cascade;
@@ -18,7 +19,7 @@ use super::ingest::sort_inputs;
 use super::plan::LoadPlan;
 use super::rebase::LoadRebase;
 use super::reconcile::Reconciler;
-use super::scip::{ScipImport, build_import_plan};
+use super::scip::{ScipImport, build_import_plan, find_preparation};
 use super::write::{
     LoadIdentity, LoadWrite, decode_response, encode_guards, format_digest,
     repeat_while_in_progress,
@@ -51,6 +52,22 @@ impl OpenContent {
             }
         })
     }
+
+    /// Returns `None` if an input can be read only once.
+    fn try_clone(&self) -> Option<Self> {
+        let clone_input = |(table, input): &(String, Input)| {
+            let Source::Path(path) = &input.source else { return None };
+            input.measure_file()?;
+            let (name, options) = (input.name.clone(), input.options.clone());
+            Some((table.clone(), Input { name, source: Source::Path(path.clone()), options }))
+        };
+        Some(match self {
+            Self::Tables(inputs, options) => {
+                Self::Tables(inputs.iter().map(clone_input).collect::<Option<_>>()?, *options)
+            }
+            Self::Scip(import) => Self::Scip(import.clone()),
+        })
+    }
 }
 
 impl Database {
@@ -81,6 +98,9 @@ impl Database {
             && let Some(response) = Box::pin(write.commit_small_import(import)).await?
         {
             return Ok(response);
+        }
+        if let Some(copy) = content.try_clone() {
+            write.check_content_in_backup(async { Ok(copy) }, resources.clone()).await?;
         }
         let report_wait = || progress.start_phase("waiting", None);
         if let Some(job) = repeat_while_in_progress(|| write.open_job(), report_wait).await? {
@@ -151,6 +171,31 @@ impl LoadWrite {
         branch.read(None, check_request).await
     }
 
+    /// In a backup, fails if the job would refuse `content`.
+    #[boxed_future]
+    pub(super) async fn check_content_in_backup<'a>(
+        &'a self,
+        content: impl Future<Output = Result<OpenContent>> + Send + 'a,
+        resources: LoadResources,
+    ) -> Result<()> {
+        let prepare = |base: Snapshot, namer| async move {
+            self.check_input_tables().await?;
+            let (content, schema) = (content.await?, Schema::read_snapshot(&base).await?);
+            // The job first commits the tables of the code graph.
+            if let OpenContent::Scip(import) = &content
+                && find_preparation(&schema, &import.options.table_prefix)?.is_some()
+            {
+                return Ok(());
+            }
+            // The source may reserve the same keys.
+            let generator = KeyGenerator::for_dry_run(self.database.store().clone());
+            let build =
+                self.build_load((base, namer, &generator), content, resources, Arc::default());
+            build.await.map(drop)
+        };
+        self.database.check_job_in_backup(&self.options, prepare).await
+    }
+
     /// Runs the load, and records a failure in the job.
     pub(super) async fn run_job(
         &mut self,
@@ -167,7 +212,16 @@ impl LoadWrite {
                     OpenContent::Tables(..) => None,
                     OpenContent::Scip(import) => Some(import.clone()),
                 };
-                let build = self.build_load(&job, content, resources.clone(), progress.clone());
+                let build = async {
+                    let prepared = match &import {
+                        Some(it) => self.prepare_tables(&it.options.table_prefix, true).await?,
+                        None => None,
+                    };
+                    let base = prepared.unwrap_or_else(|| job.base().clone());
+                    let target =
+                        (base, job.namer().clone(), self.database.node().get_key_generator());
+                    self.build_load(target, content, resources.clone(), progress.clone()).await
+                };
                 let (context, mut plan, digest) =
                     prepare_with_progress(&job, &progress, build).await?;
                 rebase.set_digest(digest);
@@ -239,27 +293,19 @@ impl LoadWrite {
     }
 
     async fn build_load(
-        &mut self,
-        job: &Job,
+        &self,
+        (base, namer, generator): (Snapshot, FileNamer, &KeyGenerator),
         content: OpenContent,
         resources: LoadResources,
         progress: Arc<LoadProgress>,
     ) -> Result<(Arc<LoadContext>, LoadPlan, [u8; 16])> {
-        let prepared = match &content {
-            OpenContent::Tables(..) => None,
-            OpenContent::Scip(import) => {
-                self.prepare_tables(&import.options.table_prefix, true).await?
-            }
-        };
-        let base = prepared.unwrap_or_else(|| job.base().clone());
         // The committer checks the guards again. This check only saves the work of a refused load.
         let MutationBatch { expected_version, preconditions, .. } = self.guards.clone();
         let mut transaction = Transaction::read_only(base.clone());
         Graph::open(&mut transaction).await?.check_guards(expected_version, preconditions).await?;
-        let context = LoadContext::create(base, job.namer().clone(), resources, progress).await?;
+        let context = LoadContext::create(base, namer, resources, progress).await?;
         let (mut plan, input_digests) = match content {
             OpenContent::Tables(inputs, options) => {
-                let generator = self.database.node().get_key_generator();
                 let (tables, digests) =
                     sort_inputs(&context, inputs, options.into(), generator).await?;
                 let mut plan = build_plan(&context, tables, options).await?;

@@ -40,6 +40,8 @@ const MAX_NAME_BYTES: usize = 4_096;
 /// The inputs in a request are stored before its reply, and may be as many small parts.
 const UPLOAD_CONCURRENCY: usize = 64;
 const DOWNLOAD_CONCURRENCY: usize = 16;
+/// The buffers of the dry run in a backup, which precedes the caller's [`LoadResources`].
+const DRY_RUN_BYTES: usize = 32 << 20;
 
 /// Names the parts of one load.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams)]
@@ -140,7 +142,6 @@ pub struct UploadedLoad {
     write: LoadWrite,
     job: WriteJob,
     inputs: Vec<UploadedInput>,
-    byte_count: u64,
 }
 
 impl UploadId {
@@ -305,13 +306,16 @@ impl Database {
             inputs.iter().map(|input| InputDigest::from_parts(&input.part_ids)).collect();
         let upload_digest = write.compute_digest(&digests);
         write.upload_digest = Some(upload_digest);
+        let resources =
+            LoadResources { thread_count: 1, memory_bytes: DRY_RUN_BYTES, ..Default::default() };
+        let progress = LoadProgress::default();
+        let content = write.download_content(&inputs, &resources, &progress);
+        write.check_content_in_backup(content, resources.clone()).await?;
         let Some(job) = write.open_job().await? else {
             let digest = write.find_replay_digest(&inputs, upload_digest).await?;
             return Ok(UploadedLoadStart::Replayed(write.replay_load(digest).await?));
         };
-        let byte_count =
-            inputs.iter().map(|input| (input.part_ids.len() * PART_BYTES) as u64).sum();
-        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad { write, job, inputs, byte_count })))
+        Ok(UploadedLoadStart::Started(Box::new(UploadedLoad { write, job, inputs })))
     }
 }
 
@@ -321,6 +325,35 @@ impl LoadWrite {
             branch: self.options.branch.clone(),
             write_id: self.options.get_write_id().to_owned(),
         }
+    }
+
+    #[boxed_future]
+    async fn download_content<'a>(
+        &'a self,
+        inputs: &'a [UploadedInput],
+        resources: &'a LoadResources,
+        progress: &'a LoadProgress,
+    ) -> Result<OpenContent> {
+        let byte_count = inputs.iter().map(|it| (it.part_ids.len() * PART_BYTES) as u64).sum();
+        progress.start_phase("downloading", Some(byte_count));
+        let create_file = |_| tempfile::tempfile_in(&resources.temporary_directory);
+        let files = inputs.iter().map(create_file).collect::<Result<_, _>>();
+        let (database, upload) = (&self.database, self.get_upload_id());
+        let files = files.map_err(create_spill_error)?;
+        let files = download_parts(database, &upload, inputs, files, progress).await?;
+        let mut inputs = inputs.iter().cloned().zip(files).map(|(input, file)| {
+            let UploadedInput { table, name, options, .. } = input;
+            (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
+        });
+        let content = match &*self.identity {
+            LoadIdentity::Tables(_, options) => LoadContent::Tables(inputs.collect(), *options),
+            LoadIdentity::Scip(options) => {
+                let content =
+                    inputs.next().map(|(_, input)| LoadContent::Scip(input, options.clone()));
+                content.unwrap_or_default()
+            }
+        };
+        OpenContent::open(database, content, resources).await
     }
 
     /// Returns the digest of a request whose write ID is committed, however its parts are cut.
@@ -376,39 +409,13 @@ impl UploadedLoad {
     /// Runs the load. If it commits, its parts are deleted.
     #[boxed_future]
     pub async fn run_load(self, resources: LoadResources) -> Result<LoadResponse> {
-        let Self { mut write, job, inputs, byte_count } = self;
-        let (upload, database, identity) =
-            (write.get_upload_id(), write.database.clone(), write.identity.clone());
-        let progress = Arc::<LoadProgress>::default();
-        let download_content = async {
-            progress.start_phase("downloading", Some(byte_count));
-            let mut files = Vec::new();
-            for _ in &inputs {
-                files.push(
-                    tempfile::tempfile_in(&resources.temporary_directory)
-                        .map_err(create_spill_error)?,
-                );
-            }
-            let files = download_parts(&database, &upload, &inputs, files, &progress).await?;
-            let mut inputs = inputs.into_iter().zip(files).map(|(input, file)| {
-                let UploadedInput { table, name, options, .. } = input;
-                (table.unwrap_or_default(), Input { name, source: Source::File(file), options })
-            });
-            let content = match &*identity {
-                LoadIdentity::Tables(_, options) => LoadContent::Tables(inputs.collect(), *options),
-                LoadIdentity::Scip(options) => {
-                    let content =
-                        inputs.next().map(|(_, input)| LoadContent::Scip(input, options.clone()));
-                    content.unwrap_or_default()
-                }
-            };
-            OpenContent::open(&database, content, &resources).await
-        };
+        let Self { mut write, job, inputs } = self;
+        let (reader, progress) = (write.clone(), Arc::<LoadProgress>::default());
+        let content = reader.download_content(&inputs, &resources, &progress);
         let response =
-            Box::pin(write.run_job(job, download_content, resources.clone(), progress.clone()))
-                .await?;
+            Box::pin(write.run_job(job, content, resources.clone(), progress.clone())).await?;
         // The load has committed whatever happens here, and parts that remain expire.
-        write.database.delete_uploaded_parts(&upload).await.ok();
+        write.database.delete_uploaded_parts(&write.get_upload_id()).await.ok();
         Ok(response)
     }
 }

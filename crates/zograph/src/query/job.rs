@@ -10,7 +10,7 @@ use zograph_query::{IndexDefinition, Statement};
 use zograph_store::boxed_future;
 
 use super::index::run_index_job;
-use super::update::run_update_job;
+use super::update::{check_update_in_backup, run_update_job};
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::write::WriteOptions;
 use crate::{Database, WriteResponse};
@@ -81,7 +81,13 @@ impl Database {
         payload: Bytes,
         deadline: Instant,
     ) -> Result<(WriteResponse, Bytes)> {
-        let name = if matches!(kind, JobKind::Update) { "update" } else { "index" };
+        let name = match kind {
+            JobKind::Update => {
+                check_update_in_backup(self, &options, payload.clone()).await?;
+                "update"
+            }
+            JobKind::Index(..) => "index",
+        };
         let request = JobRequest { write_id: options.write_id.clone(), ..JobRequest::new(name) };
         let Some(job) = self.open_write_job(&options.branch, request).await? else {
             return Ok(self.submit_write(options, payload).await?);

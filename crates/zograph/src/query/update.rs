@@ -18,7 +18,7 @@ use zograph_commit::{Error, ErrorCode, NodeOptions, Result, Snapshot, Transactio
 use zograph_graph::{Graph, REWRITTEN_ROW_TREE, Schema, Spill, TableId, check_expected_version};
 use zograph_query::{Environment, Limits};
 use zograph_store::{Runtime, boxed_future};
-use zograph_table::{KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, MemoryClass, Run, ScanOptions, TreeId};
 
 use super::payload::{QueryPayload, decode_statement, encode_result};
 use super::{ENGINE, convert_output};
@@ -90,16 +90,17 @@ impl RowCounts {
 
 impl PreparedUpdate {
     async fn prepare(
-        job: Arc<WriteJob>,
         snapshot: Snapshot,
+        namer: FileNamer,
         statement: Bytes,
         max_buffered_bytes: usize,
         rights: Option<RowRights>,
+        report_progress: impl Fn(u64) + Send + Sync,
     ) -> Result<Self> {
         let request = decode_statement(&statement)?;
         let tables = snapshot.tables().clone();
         let runtime = tables.store().runtime();
-        let mut spill = Spill::create(&tables, job.namer().clone(), max_buffered_bytes)?;
+        let mut spill = Spill::create(&tables, namer.clone(), max_buffered_bytes)?;
         if let Some(rights) = rights {
             spill.set_write_check(move |schema, transaction| {
                 rights.remove_table_trees(schema, &mut transaction.list_written_trees().collect())
@@ -113,7 +114,6 @@ impl PreparedUpdate {
         let environment = Environment { limits, seed: runtime.generate_u64(), start_time_ms };
         let reserve_bytes = |it| Ok(tables.memory().try_reserve(MemoryClass::Job, it)?);
         let bound = request.bind_parameters(&tables, limits, reserve_bytes).await?;
-        let report_progress = |row_count| job.set_progress("writing", row_count, None);
         let parameters = bound.get_parameters();
         let (output, row_local_table) = ENGINE
             .execute_as_job(
@@ -139,7 +139,7 @@ impl PreparedUpdate {
             exact_reads: Vec::new(),
             has_changed_dependents: false,
         };
-        update.add_reads(&job, writes.reads, &schema).await?;
+        update.add_reads(&tables, &namer, writes.reads, &schema).await?;
         for table in schema.list_tables() {
             let layers = update.list_layers(table.get_primary_tree());
             let options = ScanOptions {
@@ -220,6 +220,31 @@ impl RebasePolicy for UpdateJob {
     }
 }
 
+/// Returns the runtime of update jobs, and the limit on their buffered writes.
+fn get_job_resources(database: &Database) -> (&Runtime, usize) {
+    let NodeOptions { max_logged_commit_bytes, thread_pools, .. } = database.node().options();
+    let runtime = thread_pools.as_ref().map_or(database.store().runtime(), |it| &it.evaluations);
+    (runtime, BUFFERED_COMMIT_COUNT * max_logged_commit_bytes)
+}
+
+/// In a backup, fails if the job of `statement_payload` would refuse it.
+#[boxed_future]
+pub(super) async fn check_update_in_backup<'a>(
+    database: &'a Database,
+    options: &'a WriteOptions,
+    statement_payload: Bytes,
+) -> Result<()> {
+    let (runtime, max_buffered_bytes) = get_job_resources(database);
+    let (statement, rights) =
+        (statement_payload.slice(1..), database.find_row_rights(&options.branch));
+    let prepare = |base, namer| async move {
+        let preparation =
+            PreparedUpdate::prepare(base, namer, statement, max_buffered_bytes, rights, drop);
+        runtime.spawn(preparation).await.map(drop)
+    };
+    database.check_job_in_backup(options, prepare).await
+}
+
 /// Runs and publishes the statement whose payload is `statement_payload`.
 #[boxed_future]
 pub(super) async fn run_update_job(
@@ -228,19 +253,18 @@ pub(super) async fn run_update_job(
     options: WriteOptions,
     statement_payload: Bytes,
 ) -> Result<(WriteResponse, Bytes)> {
-    let NodeOptions { max_logged_commit_bytes, thread_pools, .. } = database.node().options();
-    let max_buffered_bytes = BUFFERED_COMMIT_COUNT * max_logged_commit_bytes;
-    let runtime = thread_pools.as_ref().map_or(database.store().runtime(), |it| &it.evaluations);
+    let (runtime, max_buffered_bytes) = get_job_resources(database);
     let rights = database.find_row_rights(&options.branch);
     let (mut rebase, mut base) = (Rebase::new(database, options), job.base().clone());
     loop {
-        let (shared_job, statement) = (Arc::clone(job), statement_payload.slice(1..));
+        let shared_job = Arc::clone(job);
         let preparation = PreparedUpdate::prepare(
-            shared_job,
             base.clone(),
-            statement,
+            job.namer().clone(),
+            statement_payload.slice(1..),
             max_buffered_bytes,
             rights.clone(),
+            move |row_count| shared_job.set_progress("writing", row_count, None),
         );
         let update = job.prepare_write(runtime.spawn(preparation)).await?;
         let mut policy = UpdateJob {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
-use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, WriteError};
+use tokio::time::{Instant, sleep, timeout};
+use zograph_commit::{Error, ErrorCode, Job, JobRequest, JobStart, Result, Snapshot, WriteError};
 use zograph_store::boxed_future;
-use zograph_table::{MemoryClass, Reservation};
+use zograph_table::{FileNamer, MemoryClass, Reservation};
 
 use super::WriteOptions;
 use crate::maintenance::parse_job_kind;
@@ -19,6 +19,9 @@ use crate::{Database, WriteResponse};
 const PUBLISH_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The request of a job waits this long for its dry run in a backup.
+const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The buffers of a merge, and of an index build. A load has a size of its own.
 const MERGE_BUFFER_BYTES: usize = 160 << 20;
@@ -50,6 +53,30 @@ impl Deref for WriteJob {
 }
 
 impl Database {
+    /// In a backup, where opening a job is a write, fails if `prepare` refuses the job's request.
+    /// The files that it stores stay unreferenced.
+    pub(crate) async fn check_job_in_backup<F: Future<Output = Result<()>>>(
+        &self,
+        options: &WriteOptions,
+        prepare: impl FnOnce(Snapshot, FileNamer) -> F,
+    ) -> Result<()> {
+        let branch = self.get_branch(&options.branch)?;
+        if !branch.is_in_backup() || branch.find_write(options.get_write_id()).await?.is_some() {
+            return Ok(());
+        }
+        let dry_run = async {
+            let namer = branch.create_namer().await?;
+            prepare(branch.get_exact_snapshot(None).await?, namer).await
+        };
+        match timeout(DRY_RUN_TIMEOUT, Box::pin(dry_run)).await {
+            // Once the copy is promoted, a resend of the request may have committed.
+            Ok(Err(error)) if !error.code.is_fault() && branch.would_detach_backup().await? => {
+                Err(error)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns `None` if the write ID of `request` is committed.
     #[boxed_future]
     pub(crate) async fn open_write_job(

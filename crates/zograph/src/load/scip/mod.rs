@@ -33,6 +33,7 @@ pub use self::commit::MAX_SMALL_INDEX_BYTES;
 pub(super) use self::job::build_import_plan;
 pub(super) use self::pruning::{is_deletion_marker, is_prunable};
 pub(super) use self::repository::{RepositoryUpdate, list_generation_columns};
+pub(super) use self::tables::find_preparation;
 use super::{LoadResources, ScipOptions};
 use crate::Database;
 

@@ -23,7 +23,7 @@ const PAGE_LENGTH: usize = 10_000;
 
 /// What an import needs before it can write its rows.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Preparation {
+pub(in crate::load) enum Preparation {
     /// Creates the missing tables.
     Create(Vec<Mutation>),
     /// Declares and indexes the owners of this table.
@@ -31,7 +31,10 @@ pub(super) enum Preparation {
 }
 
 /// Returns the next step that the tables with `prefix` need, and checks that the existing ones fit.
-pub(super) fn find_preparation(schema: &Schema, prefix: &str) -> Result<Option<Preparation>> {
+pub(in crate::load) fn find_preparation(
+    schema: &Schema,
+    prefix: &str,
+) -> Result<Option<Preparation>> {
     let (mut mutations, mut upgrade) = (Vec::new(), None);
     for expected in ScipTable::ALL.map(|table| table.define_table(prefix)) {
         let Some(table) = schema.find_table(&expected.table) else {

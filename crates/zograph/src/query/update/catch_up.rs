@@ -82,7 +82,7 @@ impl PreparedUpdate {
             let (writes, table_names) = spill.finish(graph).await?;
             self.runs = writes.runs;
             self.table_names.extend(table_names);
-            self.add_reads(&job, writes.reads, &schema).await?;
+            self.add_reads(job.base().tables(), job.namer(), writes.reads, &schema).await?;
         }
         Ok(self)
     }

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use zograph_commit::{Job, Result, Snapshot, Transaction};
+use zograph_commit::{Result, Snapshot, Transaction};
 use zograph_graph::{Schema, run_concurrently};
 use zograph_store::boxed_future;
-use zograph_table::{KeyRange, Layer, Run, ScanOptions, TreeId};
+use zograph_table::{FileNamer, KeyRange, Layer, Run, ScanOptions, TableStore, TreeId};
 
 use super::{PreparedUpdate, create_conflict_error};
 use crate::rebase::{ConcurrentChanges, is_in_bounds};
@@ -22,9 +22,12 @@ fn encode_end(end: Option<&Bytes>) -> Vec<u8> {
     end.map_or(vec![1], |end| [&[0], &end[..]].concat())
 }
 
-async fn write_ranges(job: &Job, ranges: Vec<KeyRange>) -> Result<Option<Run>> {
-    let tables = job.base().tables();
-    let mut writer = tables.create_writer(job.namer());
+async fn write_ranges(
+    tables: &TableStore,
+    namer: &FileNamer,
+    ranges: Vec<KeyRange>,
+) -> Result<Option<Run>> {
+    let mut writer = tables.create_writer(namer);
     let encode = move || {
         let push = |it: &KeyRange| writer.push(&encode_end(it.end.as_ref()), Some(&it.start), 0);
         ranges.iter().try_for_each(push).map(|()| writer)
@@ -45,7 +48,8 @@ impl PreparedUpdate {
     #[boxed_future]
     pub(super) async fn add_reads(
         &mut self,
-        job: &Job,
+        tables: &TableStore,
+        namer: &FileNamer,
         reads: BTreeMap<TreeId, Vec<KeyRange>>,
         schema: &Schema,
     ) -> Result<()> {
@@ -55,7 +59,7 @@ impl PreparedUpdate {
             let join_group = |it: &[KeyRange]| (it[0].start.clone(), it[it.len() - 1].end.clone());
             self.reads.push((tree, ranges.chunks(group_length).map(join_group).collect()));
             self.exact_reads.push(if group_length > 1 {
-                write_ranges(job, ranges).await?
+                write_ranges(tables, namer, ranges).await?
             } else {
                 None
             });

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use tokio::time::{sleep, timeout};
-use zograph::ErrorCode;
-use zograph::load::{Input, LoadContent, LoadOptions, LoadRequest, Source};
+use zograph::load::{
+    Input, LoadContent, LoadOptions, LoadRequest, Source, UploadedInput, UploadedLoadStart,
+};
 use zograph::maintenance::JobState;
+use zograph::{ErrorCode, Result};
 
 use super::backup::*;
 use super::fixture::{Cluster, Process};
@@ -326,10 +328,67 @@ async fn loads_with_a_failed_guard_or_an_unknown_table_do_not_write_to_a_backup(
     assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
 }
 
-/// A known issue: a load reads its input once, under its job, which is a write.
+async fn load_file(copy: &Process, csv: &str) -> Result<()> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, csv).unwrap();
+    let input = Input::new("rows.csv", Source::Path(file.path().into()));
+    let content = LoadContent::Tables(vec![("File".to_owned(), input)], LoadOptions::default());
+    copy.database.load(LoadRequest { content, ..create_load("File", "", None) }).await.map(drop)
+}
+
+async fn load_upload(copy: &Process, content: &str, mut request: Json) -> Result<()> {
+    let mut input = UploadedInput::from_content("rows.csv".to_owned(), content.as_bytes());
+    input.table = request.get("scip").is_none().then(|| "File".to_owned());
+    request["inputs"] = json!([input]);
+    match copy.database.start_uploaded_load(parse(request)).await? {
+        UploadedLoadStart::Started(load) => load.run_load(Default::default()).await.map(drop),
+        UploadedLoadStart::Replayed(_) => Ok(()),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_that_are_refused_for_their_input_do_not_write_to_a_backup() {
+    let (source, _writer) = Cluster::create(1).await;
+    let (destination, copy) = open_backup(&source).await;
+    for (csv, text) in [("path,size\na,text\n", "line 2"), ("path,size\na,1\na,2\n", "line 3")] {
+        let upload = load_upload(&copy, csv, json!({"write_id": "w"})).await;
+        for error in [load_file(&copy, csv).await.unwrap_err(), upload.unwrap_err()] {
+            assert!(error.message.contains(text), "{error}");
+        }
+    }
+    let import = load_upload(&copy, "no index", json!({"write_id": "w", "scip": {}})).await;
+    assert_eq!(import.unwrap_err().code, ErrorCode::InvalidRequest);
+    try_backup(&source, &destination).await.expect("a refused load has detached the backup");
+    destination.assert_undamaged().await;
+
+    load_upload(&copy, "path,size\na,1\n", json!({"write_id": "w"})).await.unwrap();
+    assert_eq!(copy.get_file("main", "a").await["size"], 1);
+    let (_, copy) = open_backup(&source).await;
+    load_file(&copy, "path,size\na,2\n").await.unwrap();
+    assert_eq!(copy.get_file("main", "a").await["size"], 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_is_refused_as_a_job_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.commit("main", json!([upsert_file("a", 6)])).await;
+    let (destination, copy) = open_backup(&source).await;
+    let divide_sizes = |divisor: u64, expected_version: Option<u64>| {
+        let query = format!("MATCH (file:File) SET file.size = file.size / {divisor}");
+        let request = json!({"query": query, "as_job": true, "expected_version": expected_version});
+        copy.database.query(parse(request))
+    };
+    assert_error(divide_sizes(0, None).await, ErrorCode::InvalidRequest, "zero");
+    assert_error(divide_sizes(2, Some(1)).await, ErrorCode::Conflict, "version");
+    try_backup(&source, &destination).await.expect("a refused job has detached the backup");
+    divide_sizes(2, None).await.unwrap();
+    assert_eq!(copy.get_file("main", "a").await["size"], 3);
+}
+
+/// A known issue: a stream can be read only once, so it has no dry run.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the refused load has detached the backup")]
-async fn a_load_with_an_invalid_row_does_not_write_to_a_backup() {
+async fn a_stream_with_an_invalid_row_does_not_write_to_a_backup() {
     let (source, _writer) = Cluster::create(1).await;
     let (destination, copy) = open_backup(&source).await;
     assert!(copy.database.load(create_load("File", "path,size\na,text\n", None)).await.is_err());

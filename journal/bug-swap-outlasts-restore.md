@@ -18,8 +18,16 @@ reviewing model tester 14 to 24% of the large commits on a slow link.
 process has those bytes any more. Nor can a later process go back to the restored head: a head that names a missing intent is byte for byte what
 the loss of an acknowledged commit's intent leaves, and going back would undo that commit silently.
 
+**A third request for each commit** was built and dropped. A swap named only the intents that were durable before the head which it replaces was sent, so any copy
+with that head has them. Every commit then waits for three puts instead of two, `hedging_stops_on_a_store_that_fails_overlapping_swaps` failed, and the commit with a
+deleted file still left the branch `damaged`: its committer survives the first swap, and sends the second.
+
+**A restore that changes each head's bytes** exists: `zograph backup` from the copy into the emptied store gives every head a new database ID, so no
+earlier swap matches. It is now the documented way to restore in place (`a_delayed_swap_changes_no_database_that_a_backup_has_restored`).
+
 **Cost.** A get of one byte for each such intent, in the background.
 
 **Test.** `a_swap_that_outlasts_a_restore_leaves_its_commit_readable`.
 
-**Expected to fail.** `test_swap_of_killed_server_leaves_restored_branch_readable` shows what remains.
+**Expected to fail.** `test_swap_of_killed_server_leaves_restored_branch_readable` and
+`a_delayed_swap_that_needs_a_deleted_file_leaves_the_restored_branch_readable` show what remains after a restore by another tool.

@@ -8,6 +8,7 @@ mod calls;
 mod code_graph;
 mod commit_times;
 mod damage;
+mod delayed_swaps;
 mod extensions;
 mod fixtures;
 mod fragments;

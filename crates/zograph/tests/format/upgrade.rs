@@ -24,7 +24,7 @@ use crate::workload::Objects;
 /// Longer than any upgrade of a fixture that is not killed.
 const KILL_DELAY: Duration = Duration::from_secs(8);
 
-fn read_directory(path: &str) -> Objects {
+pub(crate) fn read_directory(path: &str) -> Objects {
     let (root, mut objects) = (Path::new(env!("CARGO_MANIFEST_DIR")), Objects::new());
     read_objects(&root.join("tests/fixtures").join(path), "", &mut objects);
     objects

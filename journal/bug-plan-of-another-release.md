@@ -14,5 +14,6 @@ A tester of upgrades then found that the refusal was a final `invalid_request`, 
 `unavailable`, which clients and jobs retry. A layout for each kind of plan would not help beside `d45d1a47`: merges and loads have both changed.
 
 **Cost.** Servers of `88436a9` must be stopped before new ones start. A committer of `d45d1a47` still answers `invalid_request`.
+Only a comparison of its message could tell that from other refusals, which would be code for that release alone. The upgrade step avoids it instead.
 
 **Test.** `a_plan_of_another_release_is_not_decoded`.

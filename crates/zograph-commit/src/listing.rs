@@ -9,8 +9,9 @@ use zograph_store::boxed_future;
 
 use crate::heads::read_head_once;
 use crate::identity::publication::Completion;
-use crate::name::{HEADS, LIST_PAGE_SIZE, MARKERS};
+use crate::name::{HEADS, LIST_PAGE_SIZE, MARKERS, format_intent_prefix};
 use crate::name_catalog::NameSelection;
+use crate::retired_names::list_retired_names;
 use crate::{BranchName, Error, ErrorCode, Node, Result};
 
 /// The branches that an operation on a whole database works on at once. Most of its time is the
@@ -102,6 +103,14 @@ impl Node {
             Some(id) if !id.is_upgraded() => Ok(()),
             _ => Box::pin(self.check_lost_heads()).await,
         }
+    }
+
+    /// Returns the prefix of the intents of each name that has had a head and has none.
+    #[boxed_future]
+    pub async fn list_headless_prefixes(&self) -> Result<Vec<String>> {
+        self.resolve_namespace().await?;
+        let owners = list_retired_names(self.store()).await?.into_keys();
+        Ok(owners.map(|it| self.store().resolve_key(&format_intent_prefix(it)).into()).collect())
     }
 
     /// Lists the names that have a head, and those whose head is lost, with the error.

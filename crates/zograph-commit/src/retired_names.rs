@@ -14,7 +14,7 @@ use zograph_table::OwnerId;
 use crate::identity::publication::read_optional_object;
 use crate::identity::{UNPUBLISHED_NAME_PREFIX, format_unpublished_name_key};
 use crate::name::{HEADS, LIST_PAGE_SIZE, format_intent_prefix, list_names};
-use crate::{BranchName, Error, Node, Result};
+use crate::{BranchName, Error, Result};
 
 pub(crate) const INTENT_PREFIX: &str = "intents/";
 const LOST_HEAD_PREFIX: &str = "lost-heads/";
@@ -136,14 +136,4 @@ pub(crate) fn create_retired_name_error(name: &BranchName) -> Error {
         name.as_str()
     );
     StoreError::damaged(name.head_key(), reason).into()
-}
-
-impl Node {
-    /// Returns the prefix of the intents of each name that has had a head and has none.
-    #[boxed_future]
-    pub async fn list_headless_prefixes(&self) -> Result<Vec<String>> {
-        self.resolve_namespace().await?;
-        let owners = list_retired_names(self.store()).await?.into_keys();
-        Ok(owners.map(|it| self.store().resolve_key(&format_intent_prefix(it)).into()).collect())
-    }
 }

@@ -194,7 +194,7 @@ impl Database {
                 if let Some(parent) = next.as_ref().filter(|_| is_creation)
                     && self.is_readable(&parent.branch)
                 {
-                    Box::pin(self.check_fork(&branch, commit.version, &parent.branch)).await?;
+                    Box::pin(self.check_fork(&branch, commit.version, parent)).await?;
                 }
                 commits.push(commit);
                 if is_creation || byte_count >= MAX_RESPONSE_BYTES {

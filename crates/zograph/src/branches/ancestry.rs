@@ -9,7 +9,10 @@
 //! - Each element stores its number of ancestors. Once the ancestors of one common commit and the
 //!   missing commits add up to the ancestors of the state, no further element can matter.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    slice,
+};
 
 use bytes::Bytes;
 use zograph_commit::{Error, ErrorCode, Result};
@@ -137,6 +140,38 @@ async fn find_ancestors(states: &[State], keys: &[Bytes]) -> Result<Vec<Option<A
 }
 
 impl Database {
+    /// Whether a restore has reused versions that `common`, the ancestors of both `states`, takes for the
+    /// same commits. A commit determines its ancestors, so only the latest ones are examined.
+    #[boxed_future]
+    pub(super) async fn has_false_ancestors(
+        &self,
+        states @ [state, other]: [&State; 2],
+        common: &CommonAncestors,
+    ) -> Result<bool> {
+        let mut incarnations = BTreeSet::from(states.map(|state| state.to_ancestor().0));
+        incarnations.extend(common.latest.iter().map(|(incarnation, _)| incarnation.clone()));
+        for incarnation in &incarnations {
+            if self.has_diverged(states, incarnation).await? {
+                return Ok(true);
+            }
+        }
+        if common.has_single_base() {
+            return Ok(false);
+        }
+        let bases = self.find_merge_bases(state, slice::from_ref(other), common.clone()).await;
+        let bases = match bases {
+            Err(error) if error.code == ErrorCode::VersionExpired => return Ok(false),
+            Err(error) if error.code == ErrorCode::NotFound => return Ok(true),
+            bases => bases?,
+        };
+        for base in bases {
+            if self.has_diverged(states, &base.to_ancestor().0).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     pub(super) async fn open_merge_base(&self, revision: &Revision) -> Result<State> {
         self.open_revision(revision).await.map_err(|mut error| {
             error.message = format!("cannot read the merge base {revision}: {}", error.message);

@@ -76,7 +76,7 @@ impl Database {
             match origin.filter(|_| is_open[side]) {
                 Some(origin) => match open_origin(origin.revision.clone()).await {
                     Ok(state) => {
-                        self.check_common_history([&chains[side][0], &state]).await?;
+                        self.check_ancestor(&chains[side][0], &state).await?;
                         chains[side].push(state);
                     }
                     Err(error) if error.code == ErrorCode::VersionExpired => is_open[side] = false,

@@ -170,13 +170,13 @@ impl Database {
         let version = state.revision.version;
         check_expected_version(expected_version, &Transaction::read_only(state.snapshot.clone()))?;
         let mut holders = Vec::from_iter(self.open_merge_target(MAIN_BRANCH, targets).await?);
+        let comparison = AncestryComparison::read(&state, &holders);
+        let comparison = self.run_with_working_set(MAX_DIFF_BYTES, comparison).await?;
         for main in &holders {
-            if self.has_diverged_from_main(&state, main).await? {
+            if self.has_false_ancestors([&state, main], &comparison.common).await? {
                 return Err(create_unmerged_error(&state));
             }
         }
-        let comparison = AncestryComparison::read(&state, &holders);
-        let comparison = self.run_with_working_set(MAX_DIFF_BYTES, comparison).await?;
         let mut target_names = BTreeSet::new();
         for range in comparison.into_updates() {
             let Some(required) = self.find_last_change(&range).await? else { continue };
@@ -305,28 +305,6 @@ impl Database {
         Ok(holders.collect())
     }
 
-    /// Whether a restore has reused versions of `deleted`, of its origin or of `main`, which the
-    /// comparison of their ancestries would take for common commits.
-    async fn has_diverged_from_main(&self, deleted: &State, main: &State) -> Result<bool> {
-        // The lost commit of an earlier branch with the same name does not matter.
-        let was_merged = deleted.to_ancestor().0.find_ancestor(&main.snapshot).await?.is_some();
-        let source = if was_merged { &deleted.revision.branch } else { MAIN_BRANCH };
-        if self.has_diverged(deleted, main, source).await? {
-            return Ok(true);
-        }
-        let origin = deleted.lineage.origin.as_ref().map(|origin| &*origin.revision.branch);
-        let Some(origin) = origin.filter(|&name| name != MAIN_BRANCH) else { return Ok(false) };
-        Ok(self.has_lost_ancestor(main, origin).await?
-            || self.has_lost_ancestor(deleted, origin).await?)
-    }
-
-    /// Whether a restore has given versions that `deleted` and `target` share to other commits: those
-    /// of `source` in the ancestry of `target`, or those of `target` in the ancestry of `deleted`.
-    async fn has_diverged(&self, deleted: &State, target: &State, source: &str) -> Result<bool> {
-        Ok(self.has_lost_ancestor(target, source).await?
-            || self.has_lost_ancestor(deleted, &target.revision.branch).await?)
-    }
-
     /// Returns whether any of `targets` descends from `version` of `incarnation`. Forking `deleted` merges
     /// none of its commits.
     async fn is_merged(
@@ -344,7 +322,7 @@ impl Database {
             let is_own =
                 target.to_ancestor().0 == *incarnation && target.revision.version >= version;
             if (is_own || rows.iter().any(|(ancestor, _)| ancestor.version >= version))
-                && !self.has_diverged(deleted, target, &incarnation.branch).await?
+                && !self.has_diverged([deleted, target], incarnation).await?
             {
                 return Ok(true);
             }

@@ -24,7 +24,7 @@ pub(crate) const LINEAGE_TREE: TreeId = TreeId(17);
 pub(super) const DIVERGENCE_TREE: TreeId = TreeId(18);
 
 const LINEAGE_KEY: &[u8] = b"lineage";
-const ANCESTOR_PREFIX: &[u8] = b"ancestor/";
+pub(super) const ANCESTOR_PREFIX: &[u8] = b"ancestor/";
 /// Followed by an incarnation of which a merge has brought no new commit. The value is the merged
 /// [`Ancestor`].
 const MERGED_PREFIX: &[u8] = b"merged/";
@@ -190,7 +190,7 @@ impl AncestorUpdate {
 
     pub(super) fn write_commit_id(&self, transaction: &mut Transaction) {
         if let Some(id) = self.commit_id {
-            write_source_commit(transaction, &self.incarnation.branch, self.ancestor.version, id);
+            write_source_commit(transaction, &self.incarnation, (self.ancestor.version, id));
         }
     }
 }

@@ -212,7 +212,7 @@ impl Database {
         let revision = Revision { branch: branch.clone(), version };
         let (old, new) =
             futures::try_join!(self.open_revision(&parent), self.open_revision(&revision))?;
-        self.check_common_history([&old, &new]).await?;
+        self.check_ancestor(&new, &old).await?;
         Ok(Some(HistoryStep { commit, old, new }))
     }
 }

@@ -8,35 +8,88 @@ use bytes::Bytes;
 use zograph_commit::format::{CommitId, encode_row};
 use zograph_commit::{Error, ErrorCode, PinHolder, Result, Snapshot, Transaction};
 use zograph_store::boxed_future;
+use zograph_table::{KeyRange, ScanOptions};
 
 use super::decode_stored;
-use super::lineage::{AncestorScanner, AncestorUpdate, LINEAGE_TREE};
+use super::lineage::{ANCESTOR_PREFIX, AncestorScanner, AncestorUpdate, Incarnation, LINEAGE_TREE};
 use super::state::State;
-use crate::Database;
+use crate::{Database, history::Revision};
 
-/// Followed by the name of a branch. The value is a version of that branch and its commit's ID.
-const KEY_PREFIX: &[u8] = b"commit/";
+/// Followed by an [`Incarnation`]. The value is a [`SourceCommit`].
+const KEY_PREFIX: &[u8] = b"commit-id/";
+/// Followed by the name of a branch, in the rows of releases that did not store the incarnation.
+const NAME_KEY_PREFIX: &[u8] = b"commit/";
 
 /// The commit times of two branches are estimates of different processes, and can be out of order.
 const MAX_CLOCK_SKEW_MS: u64 = 10_000;
 
-fn encode_key(branch: &str) -> Bytes {
-    [KEY_PREFIX, branch.as_bytes()].concat().into()
+/// A version and the ID of its commit.
+type SourceCommit = (u64, CommitId);
+
+fn encode_key(incarnation: &Incarnation) -> Bytes {
+    [KEY_PREFIX, &encode_row(incarnation)].concat().into()
 }
 
 pub(super) fn write_source_commit(
     transaction: &mut Transaction,
-    branch: &str,
-    version: u64,
-    id: CommitId,
+    incarnation: &Incarnation,
+    commit: SourceCommit,
 ) {
-    transaction.put(LINEAGE_TREE, encode_key(branch), encode_row(&(version, id)));
+    transaction.put(LINEAGE_TREE, encode_key(incarnation), encode_row(&commit));
 }
 
-/// Returns the commit of `branch` that `state` descends from, unless a release without IDs added it.
-async fn find_source_commit(state: &State, branch: &str) -> Result<Option<(u64, CommitId)>> {
-    let cell = state.snapshot.get(LINEAGE_TREE, &encode_key(branch)).await?;
+async fn read_commit_row(state: &State, key: &[u8]) -> Result<Option<SourceCommit>> {
+    let cell = state.snapshot.get(LINEAGE_TREE, key).await?;
     cell.and_then(|cell| cell.value).map(|value| decode_stored("source commit", &value)).transpose()
+}
+
+/// Returns the latest commit of another `incarnation` that `state` descends from, unless a release
+/// without IDs added it.
+#[boxed_future]
+async fn find_source_commit(
+    state: &State,
+    incarnation: &Incarnation,
+) -> Result<Option<SourceCommit>> {
+    if state.to_ancestor().0 == *incarnation {
+        return Ok(None);
+    }
+    let (key, name_key) =
+        (encode_key(incarnation), [NAME_KEY_PREFIX, incarnation.branch.as_bytes()].concat());
+    let (commit, commit_of_name) =
+        futures::try_join!(read_commit_row(state, &key), read_commit_row(state, &name_key))?;
+    let min_version = commit.map_or(incarnation.created_version, |(version, _)| version + 1);
+    let Some((version, _)) = commit_of_name.filter(|it| it.0 >= min_version) else {
+        return Ok(commit);
+    };
+    let own_ancestor = incarnation.find_ancestor(&state.snapshot).await?;
+    if own_ancestor.is_none_or(|(ancestor, _)| ancestor.version != version) {
+        // The row is that of a partial merge, unless it belongs to another incarnation.
+        let mut scanner = AncestorScanner::for_branch(&state.snapshot, &incarnation.branch);
+        while let Some((other, ancestor, _)) = scanner.next().await? {
+            if ancestor.version == version
+                || (incarnation.created_version + 1..=version).contains(&other.created_version)
+            {
+                return Ok(commit);
+            }
+        }
+    }
+    Ok(commit_of_name)
+}
+
+/// Returns the incarnation to which `revision` belongs according to the ancestry of `state`.
+async fn find_incarnation(state: &State, revision: &Revision) -> Result<Option<Incarnation>> {
+    let mut result = None;
+    for prefix in [ANCESTOR_PREFIX, KEY_PREFIX] {
+        let range = KeyRange::with_prefix(&[prefix, &encode_row(&revision.branch)].concat());
+        let mut scanner = state.snapshot.scan(LINEAGE_TREE, range, ScanOptions::default());
+        while let Some(entry) = scanner.next().await? {
+            let incarnation: Incarnation = decode_stored("ancestor", &entry.key[prefix.len()..])?;
+            if incarnation.created_version <= revision.version {
+                result = result.max(Some(incarnation));
+            }
+        }
+    }
+    Ok(result)
 }
 
 impl Database {
@@ -49,44 +102,59 @@ impl Database {
         updates: &mut [AncestorUpdate],
     ) -> Result<()> {
         for update in updates {
-            let (branch, version) = (&update.incarnation.branch, update.ancestor.version);
-            // An earlier incarnation of the name must not replace the ID of a later commit.
-            if find_source_commit(target, branch).await?.is_some_and(|it| it.0 > version) {
+            let (incarnation, version) = (&update.incarnation, update.ancestor.version);
+            // A partial merge can have added a later commit.
+            if find_source_commit(target, incarnation).await?.is_some_and(|it| it.0 > version) {
                 continue;
             }
-            update.commit_id = match *branch == source.revision.branch {
-                true => self.get_branch(branch)?.find_commit_id(version).await?,
-                false => (find_source_commit(source, branch).await?)
+            update.commit_id = match *incarnation == source.to_ancestor().0 {
+                true => self.get_branch(&incarnation.branch)?.find_commit_id(version).await?,
+                false => (find_source_commit(source, incarnation).await?)
                     .and_then(|commit| (commit.0 == version).then_some(commit.1)),
             };
         }
         Ok(())
     }
 
-    /// Fails if one of `states` descends from a commit that the other's branch no longer has.
-    pub(super) async fn check_common_history(&self, states: [&State; 2]) -> Result<()> {
-        let [first, second] = states;
-        if first.revision.branch != second.revision.branch {
-            Box::pin(self.check_source_commit(first, &second.revision.branch)).await?;
-            Box::pin(self.check_source_commit(second, &first.revision.branch)).await?;
+    /// Fails if one of `states` descends from a commit that the other's incarnation no longer has.
+    #[boxed_future]
+    pub(super) async fn check_common_history(&self, [first, second]: [&State; 2]) -> Result<()> {
+        self.check_source_commit(first, &second.to_ancestor().0).await?;
+        self.check_source_commit(second, &first.to_ancestor().0).await
+    }
+
+    /// Like [`Self::check_common_history`], for an `ancestor` that was opened by the branch and version
+    /// that `state` has for it. After a restore, those can name a commit of another incarnation.
+    #[boxed_future]
+    pub(super) async fn check_ancestor(&self, state: &State, ancestor: &State) -> Result<()> {
+        let incarnation = ancestor.to_ancestor().0;
+        if incarnation == state.to_ancestor().0 {
+            return Ok(());
+        } else if find_source_commit(state, &incarnation).await?.is_none() {
+            self.check_revision(state, &ancestor.revision).await?;
         }
-        Ok(())
+        self.check_common_history([state, ancestor]).await
     }
 
     /// Fails if one of `sides` descends from a commit that the branch of one of `bases` no longer has.
     pub(super) async fn check_bases(&self, bases: Vec<&State>, sides: [&State; 2]) -> Result<()> {
         for base in bases {
             for side in sides {
-                self.check_common_history([side, base]).await?;
+                self.check_ancestor(side, base).await?;
             }
         }
         Ok(())
     }
 
-    /// Fails if `branch` was forked at `version` from a commit that `source` no longer has. If that
+    /// Fails if `branch` was forked at `version` from a `source` that the store no longer has. If that
     /// version has expired, the latest stands for it, since it descends from that commit too.
     #[boxed_future]
-    pub(crate) async fn check_fork(&self, branch: &str, version: u64, source: &str) -> Result<()> {
+    pub(crate) async fn check_fork(
+        &self,
+        branch: &str,
+        version: u64,
+        source: &Revision,
+    ) -> Result<()> {
         let check = async {
             let state = match self.open_state(branch, Some(version)).await {
                 Err(error) if error.code == ErrorCode::VersionExpired => {
@@ -94,7 +162,7 @@ impl Database {
                 }
                 state => state,
             };
-            self.check_source_commit(&state?, source).await
+            self.check_revision(&state?, source).await
         };
         match check.await {
             Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::VersionExpired) => {
@@ -104,32 +172,51 @@ impl Database {
         }
     }
 
-    /// Whether the ancestry of `state` names a commit of another branch `source` that a restore has
-    /// removed. Its versions of `source` then say nothing about the present commits of that branch.
+    /// Whether a restore has given a version of `incarnation` that both `states` have to different commits,
+    /// or may have.
     #[boxed_future]
-    pub(super) async fn has_lost_ancestor(&self, state: &State, source: &str) -> Result<bool> {
-        if state.revision.branch == source {
+    pub(super) async fn has_diverged(
+        &self,
+        [first, second]: [&State; 2],
+        incarnation: &Incarnation,
+    ) -> Result<bool> {
+        let commit = find_source_commit(first, incarnation).await?;
+        if commit.is_some() && commit == find_source_commit(second, incarnation).await? {
             return Ok(false);
         }
-        match self.find_lost_version(state, source).await {
-            // The branch was given up, so it has no other commits.
-            Err(error) if error.code == ErrorCode::NotFound => Ok(false),
-            version => Ok(version?.is_some()),
+        for state in [first, second] {
+            match self.find_lost_version(state, incarnation).await {
+                // The branch was given up, so it has no other commits.
+                Err(error) if error.code == ErrorCode::NotFound => {}
+                Ok(None) => {}
+                version => return version.map(|_| true),
+            }
         }
+        Ok(false)
     }
 
-    async fn find_lost_version(&self, state: &State, source: &str) -> Result<Option<u64>> {
+    /// Returns the version of `source` that `state` descends from, if a restore has removed its commit.
+    async fn find_lost_version(&self, state: &State, source: &Incarnation) -> Result<Option<u64>> {
         Ok(match find_source_commit(state, source).await? {
             Some((version, id)) => {
-                let actual_id = self.get_branch(source)?.find_commit_id(version).await?;
+                let actual_id = self.get_branch(&source.branch)?.find_commit_id(version).await?;
                 (actual_id != Some(id)).then_some(version)
             }
+            None if state.to_ancestor().0 == *source => None,
             None => Box::pin(self.find_lost_ancestor(state, source)).await?,
         })
     }
 
-    async fn check_source_commit(&self, state: &State, source: &str) -> Result<()> {
+    async fn check_revision(&self, state: &State, revision: &Revision) -> Result<()> {
+        match find_incarnation(state, revision).await? {
+            Some(incarnation) => self.check_source_commit(state, &incarnation).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn check_source_commit(&self, state: &State, source: &Incarnation) -> Result<()> {
         let Some(version) = self.find_lost_version(state, source).await? else { return Ok(()) };
+        let source = &source.branch;
         let message = format!(
             "branch {:?} descends from a version {version} of branch {source:?} that the store no \
              longer has: a restore of an earlier copy has left this branch behind. Export the rows \
@@ -142,40 +229,33 @@ impl Database {
     /// For an ancestry that a release without IDs has written, returns a version of `source` that is
     /// missing, or later than the fork or merge which added it. Times alone can be wrong, so the pin
     /// that such a commit takes on that version must be missing too.
-    async fn find_lost_ancestor(&self, state: &State, source: &str) -> Result<Option<u64>> {
-        let mut scanner = AncestorScanner::for_branch(&state.snapshot, source);
-        while let Some((_, ancestor, since_version)) = scanner.next().await? {
-            let (branch, version) = (self.get_branch(source)?, ancestor.version);
-            if branch.find_commit_id(version).await?.is_none() {
-                return Ok(Some(version));
-            }
-            let descendant = self.get_branch(&state.revision.branch)?;
-            let (entry, descendant_entry) = futures::try_join!(
-                branch.read_log_entry(version),
-                descendant.read_log_entry(since_version.min(state.revision.version))
-            )?;
-            if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
-                continue;
-            }
-            let list_pins = |snapshot: Snapshot| async move { snapshot.list_all_pins().await };
-            let pins = branch.read_system_trees(list_pins).await?;
-            let mut is_held = false;
-            for pin in pins.iter().filter(|pin| pin.version == version) {
-                if let PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } =
-                    &pin.holder
-                {
-                    is_held = is_held
-                        || *name == state.revision.branch
-                        || AncestorScanner::for_branch(&state.snapshot, name)
-                            .next()
-                            .await?
-                            .is_some();
-                }
-            }
-            if !is_held {
-                return Ok(Some(version));
+    async fn find_lost_ancestor(&self, state: &State, source: &Incarnation) -> Result<Option<u64>> {
+        let Some((ancestor, since_version)) = source.find_ancestor(&state.snapshot).await? else {
+            return Ok(None);
+        };
+        let (branch, version) = (self.get_branch(&source.branch)?, ancestor.version);
+        if branch.find_commit_id(version).await?.is_none() {
+            return Ok(Some(version));
+        }
+        let descendant = self.get_branch(&state.revision.branch)?;
+        let (entry, descendant_entry) = futures::try_join!(
+            branch.read_log_entry(version),
+            descendant.read_log_entry(since_version.min(state.revision.version))
+        )?;
+        if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
+            return Ok(None);
+        }
+        let list_pins = |snapshot: Snapshot| async move { snapshot.list_all_pins().await };
+        let pins = branch.read_system_trees(list_pins).await?;
+        for pin in pins.iter().filter(|pin| pin.version == version) {
+            if let PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } =
+                &pin.holder
+                && (*name == state.revision.branch
+                    || AncestorScanner::for_branch(&state.snapshot, name).next().await?.is_some())
+            {
+                return Ok(None);
             }
         }
-        Ok(None)
+        Ok(Some(version))
     }
 }

@@ -499,7 +499,6 @@ async fn a_fork_with_the_last_copy_of_a_restored_branch_is_unmerged() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last copy of a commit is deleted")]
 async fn a_fork_of_a_fork_with_the_last_copy_of_a_restored_branch_is_unmerged() {
     assert!(!delete_forks_of_restored_branch(2).await, "the last copy of a commit is deleted");
 }
@@ -519,9 +518,60 @@ async fn a_later_branch_with_the_name_of_a_restored_one_needs_no_force() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "left this branch behind")]
 async fn a_later_branch_with_the_name_of_a_restored_one_can_be_merged() {
     let database = reuse_name_of_restored_branch().await;
-    insert_row(&database, "agent", "new").await.unwrap();
-    send_call(&database, "merge_branch", json!({"source": "agent"})).await.unwrap();
+    for name in ["new", "newer"] {
+        insert_row(&database, "agent", name).await.unwrap();
+        for [source, branch] in [["agent", "main"], ["main", "agent"]] {
+            let request = json!({"source": source, "branch": branch});
+            send_call(&database, "merge_branch", request).await.unwrap();
+        }
+    }
+    let request = json!({"branch": "agent", "force": false});
+    send_call(&database, "delete_branch", request).await.unwrap();
+}
+
+/// The merge of the later branch must not replace the ID of the lost commit.
+#[tokio::test(start_paused = true)]
+async fn a_fork_of_a_restored_branch_stays_unmerged_after_its_name_is_merged_again() {
+    let database = restore_merged_branch().await;
+    let agent = json!({"branch": "agent"});
+    for (method, request) in [
+        ("create_branch", json!({"branch": "child", "source": "agent"})),
+        ("delete_branch", agent.clone()),
+        ("create_branch", agent),
+        ("merge_branch", json!({"source": "agent"})),
+    ] {
+        send_call(&database, method, request).await.unwrap();
+    }
+    for (method, request, expected) in [
+        ("merge_branch", json!({"source": "child"}), ErrorCode::Damaged),
+        ("merge_branch", json!({"source": "child", "branch": "agent"}), ErrorCode::Damaged),
+        ("delete_branch", json!({"branch": "child", "force": false}), ErrorCode::Conflict),
+    ] {
+        let outcome = send_call(&database, method, request.clone()).await;
+        assert_eq!(outcome.map_err(|error| error.code), Err(expected), "{method} {request}");
+    }
+}
+
+/// The lost commit is a merge base beside one that has more ancestors.
+#[tokio::test(start_paused = true)]
+async fn a_branch_with_the_last_copy_of_a_restored_one_is_unmerged_beside_another_base() {
+    let database = restore_merged_branch().await;
+    let request = json!({"branch": "other", "source_version": 2});
+    send_call(&database, "create_branch", request).await.unwrap();
+    for name in ["first", "second", "third"] {
+        insert_row(&database, "other", name).await.unwrap();
+    }
+    for (method, request) in [
+        ("merge_branch", json!({"source": "other"})),
+        ("create_branch", json!({"branch": "child", "source": "other"})),
+        ("merge_branch", json!({"branch": "child", "source": "agent"})),
+        ("delete_branch", json!({"branch": "agent"})),
+    ] {
+        send_call(&database, method, request).await.unwrap();
+    }
+    let request = json!({"branch": "child", "force": false});
+    let outcome = send_call(&database, "delete_branch", request).await;
+    assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Conflict));
 }

@@ -2,8 +2,6 @@
 
 import json
 
-import pytest
-
 from support import check_behavior
 
 SETUP = """CREATE NODE TABLE A(id STRING PRIMARY KEY); CREATE NODE TABLE B(id STRING PRIMARY KEY);
@@ -11,7 +9,6 @@ SETUP = """CREATE NODE TABLE A(id STRING PRIMARY KEY); CREATE NODE TABLE B(id ST
     CREATE (:A {id: 'a'}), (:B {id: 'b'}); MATCH (a:A), (b) CREATE (a)-[:R]->(b)"""
 
 
-@pytest.mark.known_issue
 async def test_resolved_merge_gives_all_pairs_the_same_columns(cluster):
     cluster.environment["ZOGRAPH_STORE"] = str(cluster.directory / "store")
     await cluster.require_command("query", SETUP)

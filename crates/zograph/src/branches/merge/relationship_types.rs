@@ -24,14 +24,26 @@ fn has_table(schema: &Schema, table: &TableSchema) -> bool {
 }
 
 pub(super) fn list_added_pairs(schemas: Sides<&Schema>) -> Vec<AddedPair<'_>> {
+    list_pairs(schemas, |table, other_side| {
+        (!has_table(schemas.base, table)).then_some([schemas.base, other_side])
+    })
+}
+
+/// Lists the edge tables of each side for which `select_table`, given the other side, returns two schemas.
+/// One of those has each sibling.
+fn list_pairs<'a>(
+    schemas: Sides<&'a Schema>,
+    select_table: impl Fn(&TableSchema, &'a Schema) -> Option<[&'a Schema; 2]>,
+) -> Vec<AddedPair<'a>> {
     let mut pairs = Vec::new();
     for [side, other_side] in [[schemas.source, schemas.target], [schemas.target, schemas.source]] {
         let tables = || side.list_tables().iter().map(|table| &**table);
-        for table in tables().filter(|table| table.is_edge() && !has_table(schemas.base, table)) {
+        for table in tables().filter(|table| table.is_edge()) {
+            let Some(sibling_schemas) = select_table(table, other_side) else { continue };
             let is_sibling = |other: &&TableSchema| {
                 other.id != table.id
                     && other.find_relationship_type() == table.find_relationship_type()
-                    && (has_table(schemas.base, other) || has_table(other_side, other))
+                    && sibling_schemas.iter().any(|schema| has_table(schema, other))
             };
             let siblings: Vec<_> = tables().filter(is_sibling).collect();
             if !siblings.is_empty() {
@@ -40,6 +52,14 @@ pub(super) fn list_added_pairs(schemas: Sides<&Schema>) -> Vec<AddedPair<'_>> {
         }
     }
     pairs
+}
+
+/// Lists the pairs of the base that one side has dropped while it has other pairs of the type. If a
+/// resolution keeps one, it has missed that side's changes like an added pair.
+pub(super) fn list_dropped_pairs(schemas: Sides<&Schema>) -> Vec<AddedPair<'_>> {
+    list_pairs(schemas, |table, other_side| {
+        (has_table(schemas.base, table) && !has_table(other_side, table)).then_some([other_side; 2])
+    })
 }
 
 /// Adds to `items`, which are drops that conflict, the same drop in the other pairs of each type.

@@ -15,7 +15,7 @@ use zograph_graph::{
 use super::{
     conflicts::{Conflicts, Sides},
     drops::DroppedItem,
-    relationship_types::{AddedPair, add_sibling_drops, list_added_pairs},
+    relationship_types::{AddedPair, add_sibling_drops, list_added_pairs, list_dropped_pairs},
 };
 use crate::branches::{ConflictKind, MergeConflict};
 
@@ -92,6 +92,8 @@ const DROP_CONFLICT: &str = "was dropped on one side and changed on the other";
 const NAME_CONFLICT: &str = "names different definitions on the two sides; rename or drop one";
 const MISSED_CHANGE_CONFLICT: &str = "is a new endpoint pair of a relationship type whose name or \
     columns the other side changed; make the same change on both branches";
+const KEPT_PAIR_CONFLICT: &str = "is an endpoint pair that the other side dropped before it changed \
+    the name or columns of the relationship type; make the same change on both branches";
 
 impl SchemaMerger<'_> {
     pub(super) fn merge(self) -> Schema {
@@ -120,7 +122,7 @@ impl SchemaMerger<'_> {
             self.conflicts.report(|| subject.describe(definitions, NAME_CONFLICT));
         }
         let schema = Schema::from_tables(tables);
-        let mut index_count = 0;
+        let (dropped_pairs, mut index_count) = (list_dropped_pairs(schemas), 0);
         for (position, table) in schema.list_tables().iter().enumerate() {
             index_count += table.indexes.len();
             let mut nodes = table.endpoints.iter().flat_map(|nodes| [nodes.from, nodes.to]);
@@ -133,6 +135,10 @@ impl SchemaMerger<'_> {
                 "needs the index of its owners, which the other side dropped; create it there"
             } else if new_pairs.clone().any(|pair| pair.has_missed_change(&schema)) {
                 MISSED_CHANGE_CONFLICT
+            } else if (dropped_pairs.iter())
+                .any(|pair| pair.table.id == table.id && pair.has_missed_change(&schema))
+            {
+                KEPT_PAIR_CONFLICT
             } else if new_pairs.any(|pair| pair.is_duplicated(&schema)) {
                 "is an endpoint pair that the other side added under another name; rename one"
             } else if position >= MAX_TABLE_COUNT

@@ -349,3 +349,43 @@ async fn a_file_is_taken_whole_after_a_criss_cross_merge() {
     harness.merge("pr", "main", "source").await.unwrap();
     assert_eq!(list_symbols(harness).await, "fgkm");
 }
+
+/// `declared` creates the table of the owners too, so the other side has no version of an owner.
+#[tokio::test(start_paused = true)]
+async fn rows_conflict_as_a_unit_if_only_one_side_has_the_table_of_their_owner() {
+    let harness = Harness::create(1).await;
+    let run_script = async |branch: &str, script: &str| {
+        for query in script.split(';') {
+            harness.database.query(parse(json!({"branch": branch, "query": query}))).await.unwrap();
+        }
+    };
+    let setup = "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, topic INT64, size INT64);
+        CREATE (:Note {id: 1, topic: 1, size: 0}), (:Note {id: 2, topic: 1, size: 0})";
+    run_script("main", setup).await;
+    for branch in ["declared", "plain"] {
+        harness.fork(branch, "main").await;
+    }
+    let declaration = "CREATE NODE TABLE Topic(id INT64 PRIMARY KEY); CREATE (:Topic {id: 1});
+        ALTER TABLE Note OWNED BY Topic VIA topic; MATCH (n:Note {id: 1}) SET n.size = 1";
+    run_script("declared", declaration).await;
+    run_script("plain", "MATCH (n:Note {id: 2}) SET n.size = 2").await;
+    for [source, target] in [["declared", "plain"], ["plain", "declared"]] {
+        let request = json!({"source": source, "branch": target});
+        assert_error(merge(&harness, request).await, ErrorCode::Conflict, "changed differently");
+        for (on_conflict, winner) in [("source", source), ("target", target)] {
+            let branch = format!("{target}-{on_conflict}");
+            harness.fork(&branch, target).await;
+            let request = json!({"source": source, "branch": branch, "on_conflict": on_conflict});
+            merge(&harness, request).await.unwrap();
+            let rows = harness.dump(&branch, None).await;
+            let list_values = |table: &str, column: &str| {
+                Json::from_iter(
+                    rows.iter().filter(|it| it.0.0 == table).map(|it| it.1[column].clone()),
+                )
+            };
+            let expected = if winner == "declared" { json!([1, 0]) } else { json!([0, 2]) };
+            assert_eq!(list_values("Note", "size"), expected, "{branch}");
+            assert_eq!(list_values("Topic", "id"), json!([1]), "{branch}");
+        }
+    }
+}

@@ -153,14 +153,14 @@ impl SideChanges<'_> {
         change: &Change,
     ) -> Result<Option<Winner>> {
         let (table, Decisions { units, rows }) = (plan.get_table(), &self.decisions);
+        // In a unit, a side without the table has no version of its rows that could replace the other's.
         if let Some(winner) = rows.get(table.id, key) {
             return Ok(Some(winner));
         } else if change.base == BaseValue::Unknown {
             return Ok(None);
         } else if let Some(winner) = units.get(table.id, key) {
-            return Ok(Some(winner));
+            return Ok(plan.is_on_both_sides().then_some(winner));
         }
-        // A side without the table has no version of its rows that could replace the other's.
         let owner = table.owner.filter(|_| !units.is_empty() && plan.is_on_both_sides());
         let Some(owner) = owner else { return Ok(None) };
         let find_unit = |key: &Option<Bytes>| units.get(owner.table, key.as_ref()?);

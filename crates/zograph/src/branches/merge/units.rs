@@ -444,7 +444,12 @@ impl SideChanges<'_> {
     pub(super) async fn decide_units(&mut self, conflicts: &mut Conflicts) -> Result<UnitHashes> {
         let (mut hashes, mut winners) = (UnitHashes::default(), Winners::default());
         let mut has_unlisted_units = false;
-        for plan in self.tables.iter().filter(|plan| plan.is_on_both_sides()) {
+        // One side can have added the table of the owners, and declared them for tables of both.
+        let may_conflict = |plan: &&TablePlan| {
+            plan.is_on_both_sides()
+                || self.list_owned_plans(plan).into_iter().any(TablePlan::is_on_both_sides)
+        };
+        for plan in self.tables.iter().filter(may_conflict) {
             let (id, mut start, mut filter) = (plan.get_table().id, Bytes::new(), None);
             loop {
                 let (range, units) = (KeyRange { start, end: None }, BTreeMap::new());

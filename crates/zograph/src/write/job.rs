@@ -23,8 +23,7 @@ pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The request of a job waits this long for its dry run in a backup.
 const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The buffers of a merge, and of an index build. A load has a size of its own.
-const MERGE_BUFFER_BYTES: usize = 160 << 20;
+/// The buffers of an index build. A load and a merge reserve their own.
 const INDEX_BUFFER_BYTES: usize = 64 << 20;
 
 /// A write of the job that has left this process without a decision.
@@ -53,6 +52,13 @@ impl Deref for WriteJob {
 }
 
 impl Database {
+    /// Reserves `byte_count` for a job, or at most half of the memory for jobs.
+    pub(crate) fn reserve_job_buffers(&self, byte_count: usize) -> Result<Reservation> {
+        let memory = self.node().tables().memory();
+        let byte_count = byte_count.min(memory.get_max_bytes(MemoryClass::Job) / 2);
+        Ok(memory.try_reserve(MemoryClass::Job, byte_count)?)
+    }
+
     /// In a backup, where opening a job is a write, fails if `prepare` refuses the job's request.
     /// The files that it stores stay unreferenced.
     pub(crate) async fn check_job_in_backup<F: Future<Output = Result<()>>>(
@@ -84,14 +90,9 @@ impl Database {
         branch: &str,
         request: JobRequest,
     ) -> Result<Option<WriteJob>> {
-        let memory = self.node().tables().memory();
-        let buffer_bytes = match parse_job_kind(&request.kind).name {
-            "merge" => MERGE_BUFFER_BYTES,
-            "index" => INDEX_BUFFER_BYTES,
-            _ => 0,
-        };
-        let buffer_bytes = buffer_bytes.min(memory.get_max_bytes(MemoryClass::Job) / 2);
-        let _reservation = memory.try_reserve(MemoryClass::Job, buffer_bytes)?;
+        let is_index_build = parse_job_kind(&request.kind).name == "index";
+        let _reservation =
+            self.reserve_job_buffers(if is_index_build { INDEX_BUFFER_BYTES } else { 0 })?;
         let request = JobRequest { owner: self.find_owner(branch).map(str::to_owned), ..request };
         Ok(match self.get_branch(branch)?.open_job(request).await? {
             JobStart::Opened(job) => Some(WriteJob {

@@ -7,7 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use serde_json::json;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -16,6 +20,7 @@ use zograph::query::QueryRequest;
 use zograph::{Database, NodeOptions, PayloadEvaluator, Result, Runtime, Store};
 use zograph_commit::{Counter, Evaluator, JobRequest, JobStart, Node, Transaction, Write};
 use zograph_graph::Schema;
+use zograph_table::MemoryClass;
 
 use crate::delayed_store::create_delayed_store;
 use crate::harness::*;
@@ -377,17 +382,39 @@ async fn a_small_merge_lands_beside_schema_changes_and_rows_that_would_dangle() 
     }
 }
 
-/// Each merge changes the schema, and each update a row that all read, so one commit makes all other
-/// plans stale.
-#[tokio::test(start_paused = true)]
-async fn simultaneous_jobs_that_invalidate_each_other_all_land() {
-    let harness = &create_slow_database().await;
+/// Creates 24 branches that each add a table.
+async fn create_table_branches(harness: &Harness) -> Vec<String> {
     let branches = Vec::from_iter((0..24).map(|index| format!("branch{index}")));
     for branch in &branches {
         harness.fork(branch, "main").await;
         let creation = format!("CREATE NODE TABLE {branch}(id INT64 PRIMARY KEY)");
         run_statement(harness, branch, &creation, false).await.unwrap();
     }
+    branches
+}
+
+/// The memory for jobs has room for the buffers of no merge.
+#[tokio::test(start_paused = true)]
+async fn a_small_contended_merge_gets_a_job_without_the_buffers_of_a_large_one() {
+    let harness = &create_slow_database().await;
+    let branches = create_table_branches(harness).await;
+    let memory = harness.database.node().tables().memory();
+    let byte_count = memory.get_max_bytes(MemoryClass::Job) - (64 << 20);
+    let _reservation = memory.force_reserve(MemoryClass::Job, byte_count);
+    let database = &harness.database.clone().with_job_wait_timeout(Duration::from_secs(5));
+    let merges = branches.iter().map(|it| database.merge_branch(parse(json!({"source": it}))));
+    let mut codes =
+        Vec::from_iter(join_all(merges).await.into_iter().filter_map(|it| Some(it.err()?.code)));
+    codes.dedup();
+    assert_eq!(codes, [zograph::ErrorCode::WriteInProgress]);
+}
+
+/// Each merge changes the schema, and each update a row that all read, so one commit makes all other
+/// plans stale.
+#[tokio::test(start_paused = true)]
+async fn simultaneous_jobs_that_invalidate_each_other_all_land() {
+    let harness = &create_slow_database().await;
+    let branches = create_table_branches(harness).await;
     try_join_all(branches.iter().map(|it| harness.merge(it, "main", "fail"))).await.unwrap();
 
     let update = "MATCH (f:File), (first:File {path: 'kept'}) SET f.size = first.size + 1";

@@ -37,6 +37,7 @@ use zograph_commit::{
     Error, ErrorCode, JobRequest, Result, Transaction, compute_digest, format::encode_row,
 };
 use zograph_store::boxed_future;
+use zograph_table::Reservation;
 
 pub(crate) use self::forwarding::MergePlanRequest;
 pub(super) use self::{apply::MergePlan, base::MAX_BASE_DEPTH};
@@ -60,6 +61,8 @@ use crate::{
 
 /// Any commit makes an adopting plan stale.
 const MAX_ADOPTING_ATTEMPT_COUNT: usize = 2;
+/// The buffers of a large merge.
+const JOB_BUFFER_BYTES: usize = 160 << 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 enum MergeSource {
@@ -95,6 +98,8 @@ struct Merge {
     needs_survey: bool,
     options: WriteOptions,
     job: Option<WriteJob>,
+    /// Replaces the working set of a large merge. One that is only contended has a job without it.
+    job_buffers: Option<Reservation>,
     /// False while this process plans for another, or runs dry before a merge in a backup.
     may_open_job: bool,
     /// The ID of `job`, for a caller that stops waiting.
@@ -210,6 +215,7 @@ impl Merge {
             needs_survey,
             options,
             job,
+            job_buffers: None,
             may_open_job: true,
             job_id,
             pin,
@@ -386,6 +392,15 @@ impl Merge {
                 || self.database.get_branch(&self.options.branch)?.would_detach_backup().await?))
     }
 
+    /// Like [`Self::open_job`], with the memory to merge any number of rows.
+    async fn open_large_job(&mut self) -> Result<&WriteJob> {
+        if self.job_buffers.is_none() && self.may_open_job {
+            release_working_set();
+            self.job_buffers = Some(self.database.reserve_job_buffers(JOB_BUFFER_BYTES)?);
+        }
+        self.open_job().await
+    }
+
     async fn open_job(&mut self) -> Result<&WriteJob> {
         let job = match self.job.take() {
             Some(job) => job,
@@ -396,7 +411,6 @@ impl Merge {
                 let write_id = self.options.write_id.clone().filter(|_| !self.is_dry_run);
                 let kind = format_merge_job_kind(self.source.get_branch(), self.is_dry_run);
                 let request = JobRequest { write_id, ..JobRequest::new(&kind) };
-                release_working_set();
                 let job = self.database.open_write_job(&self.options.branch, request).await?;
                 // The caller turns this error into a replay.
                 job.ok_or_else(|| {

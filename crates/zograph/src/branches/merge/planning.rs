@@ -113,7 +113,7 @@ impl Merge {
         match tables?.filter(|_| ancestor_bytes <= MAX_INLINE_BYTES) {
             Some(tables) => plan.tables = tables,
             None => {
-                let job = self.open_job().await?;
+                let job = self.open_large_job().await?;
                 job.prepare_write(plan.write_runs(&side, job, rights.as_ref())).await?;
             }
         }
@@ -219,7 +219,7 @@ impl Merge {
         if self.is_dry_run_in_backup().await? {
             return work.await;
         }
-        let job = self.open_job().await?;
+        let job = self.open_large_job().await?;
         job.set_progress("find conflicts", 0, None);
         job.prepare_write(work).await
     }

@@ -7,6 +7,5 @@
 - **Also fixed:** After a partial merge, a base of the whole states counted as a base of a table in which another base descends from it. The result was the same, but it looked like a criss-cross merge.
 - **Failed attempt:** The first version looked only at the sides. A tester of the fix then showed that a stacked branch could not merge into a `main` with 65 other merges, and that its diff was wrong. The fault needs two bases that have written the row, so the same test of the last write now applies to the bases too. A table or column with one identity was added only once.
 - **Rejected:** A conflict wherever the bases disagree and the sides differ. Two busy branches that merge each other would then conflict on every row that one of them keeps updating.
-- **Cost:** If the own commits of a side with several merges are unavailable, these need a resolution with their `key` or `table`: a return to the value of one base, the drop of an object that a base added, and a change of the other side to a row or schema that this side has written too. In each case two bases must have written that row or the schema, and disagree on the value. The check of definitions reads the same log as that of rows, and was not measured.
-- **Open:** If the change and its undoing were on a third branch, which a base merged only after both, that base has not written the row. Without the sides' own commits, the repetition is then still undone. `merge_of_two_bases_undoes_no_change_that_a_third_branch_has_reverted` is expected to fail.
+- **Cost:** If the own commits of a side with several merges are unavailable, these need a resolution with their `key` or `table`: a return to the value of one base, the drop of an object that a base added, and a change of the other side to a row or schema that this side has written too. In each case two bases must have written that row or the schema, and disagree on the value. The check of definitions reads the same log as that of rows, and was not measured. [A later fix](bug-merge-undoes-change-that-third-branch-reverted.md) narrows these refusals.
 - **Test:** `maintenance/merged_base_versions.rs`. The simulator and `partial_merge_model.rs` allow such a refusal, but no other result.

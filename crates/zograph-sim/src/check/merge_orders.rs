@@ -9,9 +9,6 @@ use super::tables::{ColumnId, Key, Row, TableState, Tables};
 use super::timeline::Timelines;
 use crate::workload::Table;
 
-/// The product reads the own commits of a side only up to this many merges, or runs between them.
-const MAX_MERGE_COUNT: usize = 64;
-
 /// Lists the orders in which `bases` are merged: all up to four bases, apart from a swap of the first two.
 pub(super) fn list_orders<'a>(bases: &[&'a State]) -> Vec<Vec<&'a State>> {
     let list_with_last = |index: usize| {
@@ -106,7 +103,6 @@ impl Timelines {
     pub(super) fn may_lack_commits(&self, sides: [&State; 2], can_expire: ExpiryCheck<'_>) -> bool {
         let (merges, spans) = self.list_own_commits(sides);
         merges.len() > 1 && spans.iter().any(|span| can_expire(span[0]))
-            || merges.len().min(spans.len()) > MAX_MERGE_COUNT
     }
 
     /// Makes `base` ambiguous where one of `sides` differed from it after it had merged `bases`.

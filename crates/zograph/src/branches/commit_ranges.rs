@@ -47,6 +47,12 @@ impl CommitScanner {
 
     /// Returns `None` after the oldest commit.
     pub(super) async fn read_previous(&mut self) -> Result<Option<CommitInfo>> {
+        let entry = self.read_previous_entry().await?;
+        entry.map(|it| describe_commit(&self.unread_range.incarnation.branch, it)).transpose()
+    }
+
+    /// Returns `None` after the oldest commit.
+    pub(super) async fn read_previous_entry(&mut self) -> Result<Option<LogEntry>> {
         let range = &mut self.unread_range;
         while self.entries.len() == 0 && range.count_commits() > 0 {
             let length = range.count_commits().min(LOG_PAGE_LENGTH);
@@ -54,6 +60,6 @@ impl CommitScanner {
             range.last_version -= length;
             self.entries = page.into_iter();
         }
-        self.entries.next().map(|it| describe_commit(&range.incarnation.branch, it)).transpose()
+        Ok(self.entries.next())
     }
 }

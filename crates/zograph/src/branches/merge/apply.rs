@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
-use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, format::encode_row};
 use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
 use zograph_store::boxed_future;
 use zograph_table::{Layer, Run, TreeId};
@@ -20,6 +20,7 @@ use super::{
     changes::{Change, MergedRow, TablePlan},
     conflicts::Conflicts,
     drops::{DroppedItem, ModifiedRow},
+    overlap::Overlap,
     policy::Policy,
     units::UnitHashes,
 };
@@ -78,6 +79,8 @@ pub(in crate::branches) struct MergePlan {
     pub(super) units: UnitHashes,
     /// The changes of the target that conflict with a drop of the source.
     pub(super) modified_rows: Vec<(DroppedItem, ModifiedRow)>,
+    /// That of the schemas, and of the rows that a job has merged.
+    pub(super) overlap: Overlap,
     /// What planning has found so far.
     pub(super) outcome: MergeOutcome,
 }
@@ -92,6 +95,8 @@ pub(super) struct MergeOutcome {
     /// their table.
     #[serde(skip)]
     restored_row_count: u64,
+    #[serde(skip)]
+    overlap: Overlap,
 }
 
 impl MergeOutcome {
@@ -172,7 +177,8 @@ impl MergePlan {
         self.repositories.apply_changes(transaction).await?;
         let outcome = self.apply_changes(transaction, &concurrent_rows).await?;
         let details = CommitDetails::new(self.kind, outcome.tables.clone());
-        CommitDetails { source: Some(self.source), ..details }.attach(transaction);
+        CommitDetails { source: Some(self.source), ..details }
+            .attach_with(&encode_row(&outcome.overlap), transaction);
         // The counts of an adoption compare the old rows with the new ones.
         let identical_count = if is_adoption { 0 } else { outcome.restored_row_count };
         attach_counts_excluding(outcome.encode(), transaction, identical_count).await
@@ -394,6 +400,7 @@ impl MergePlan {
         let mut conflicts = Conflicts::with_policy(Arc::clone(&self.policy));
         conflicts.resolved_count = self.outcome.resolved_count;
         let mut tables = BTreeSet::from_iter(self.outcome.tables.iter().cloned());
+        let mut overlap = self.overlap.clone();
         for plan in &self.tables {
             let (table, mut is_table_changed) = (plan.get_table(), false);
             for (key, change) in &plan.changes {
@@ -403,6 +410,9 @@ impl MergePlan {
                     && job_row.as_ref().is_none_or(|row| *row == kept)
                 {
                     continue;
+                }
+                if change.overlaps_with(kept.as_ref()) {
+                    overlap.insert_row(table, key);
                 }
                 let MergedRow { value, is_written, is_target_changed } =
                     plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
@@ -443,6 +453,6 @@ impl MergePlan {
         conflicts.check_partial()?;
         graph.finish().await?;
         let (tables, resolved_count) = (Vec::from_iter(tables), conflicts.resolved_count);
-        Ok(MergeOutcome { tables, resolved_count, restored_row_count })
+        Ok(MergeOutcome { tables, resolved_count, restored_row_count, overlap })
     }
 }

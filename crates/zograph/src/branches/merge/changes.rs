@@ -79,6 +79,13 @@ impl Change {
         self.winner.is_none() && self.is_unchanged()
     }
 
+    /// Returns whether both sides may have changed the row, or a decision replaces its merge. `kept` is
+    /// the row on the kept side.
+    pub(super) fn overlaps_with(&self, kept: Option<&Bytes>) -> bool {
+        let is_kept_unchanged = matches!(&self.base, BaseValue::Known(it) if it.as_ref() == kept);
+        self.winner.is_some() || !(self.is_unchanged() || is_kept_unchanged)
+    }
+
     /// Returns whether `winner` replaces `kept`, the row on `kept_side`.
     pub(super) fn replaces_row(&self, kept_side: KeptSide, kept: Option<&Bytes>) -> bool {
         match self.winner {

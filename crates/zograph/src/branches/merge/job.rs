@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use zograph_commit::{Job, Result, format::encode_row};
 use zograph_graph::TableId;
 use zograph_table::MAX_BATCH_BYTES;
@@ -12,6 +13,7 @@ use super::{
     apply::{MergePlan, MergedRuns},
     changes::{Change, MergeInput, MergedRow, SideChanges, TablePlan},
     conflicts::Conflicts,
+    overlap::MAX_HASH_COUNT,
     run_buffer::{RunBuffer, TreeWrites, UNIT_TREE},
 };
 use crate::RowRights;
@@ -27,6 +29,8 @@ struct MergedPage {
     row_count: u64,
     resolved_count: u64,
     identical_row_count: u64,
+    /// The first keys of the rows that both sides have changed: enough to exceed [`MAX_HASH_COUNT`].
+    overlapping_keys: Vec<Bytes>,
     has_deletions: bool,
     is_target_changed: bool,
 }
@@ -43,6 +47,9 @@ fn merge_page(
     for MergeInput { key, change, kept } in rows {
         let MergedRow { value, is_written, is_target_changed } =
             plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
+        if change.overlaps_with(kept.as_ref()) && page.overlapping_keys.len() <= MAX_HASH_COUNT {
+            page.overlapping_keys.push(key.clone());
+        }
         if let Some(id) = owner_table {
             let sides = plan.kept_side.arrange([change.value.as_deref(), kept.as_deref()]);
             let row = plan.merger.inspect_row(&key, &change.base, sides)?;
@@ -111,6 +118,7 @@ impl MergePlan {
                     if let Some(rights) = rights.filter(|_| page.is_target_changed) {
                         rights.check_table(&table.name)?;
                     }
+                    page.overlapping_keys.iter().for_each(|it| self.overlap.insert_row(table, it));
                     row_count += page.row_count;
                     identical_row_count += page.identical_row_count;
                     is_target_changed |= page.is_target_changed;

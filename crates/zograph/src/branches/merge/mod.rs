@@ -13,6 +13,7 @@ mod drops;
 mod forwarding;
 mod job;
 mod matching;
+mod overlap;
 mod planning;
 mod policy;
 mod references;

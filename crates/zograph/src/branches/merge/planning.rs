@@ -345,6 +345,7 @@ impl Merge {
             runs: None,
             units: UnitHashes::default(),
             modified_rows: Vec::new(),
+            overlap: Default::default(),
             outcome: MergeOutcome::default(),
         };
         Ok((states, plan))
@@ -398,6 +399,7 @@ impl Merge {
         let conflicts = &mut self.create_conflicts(plan, None);
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;
+        plan.overlap = states.base.find_schema_overlap(schemas, &schema, modified_items);
         policy.add_rows(&self.resolutions, schemas, &schema)?;
         (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
         plan.outcome.resolved_count = conflicts.resolved_count;

@@ -20,7 +20,7 @@ const SCHEMA_CHANGES: [&str; 6] = [
 const ROW_CHANGES: [&str; 3] =
     ["MATCH (n:Note) SET n.size = 1", "MATCH (n:Note) DELETE n", "CREATE (:Note {id: 2})"];
 
-/// What makes the own commits of the sides unavailable.
+/// What becomes of the own commits of the sides.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum History {
     Retained,
@@ -64,14 +64,18 @@ async fn create_branches() -> (Cluster, Process) {
 /// so they lack the change, which the merge of their two bases has.
 async fn merge_reverted_change(change: &str) -> (Cluster, Process) {
     let (cluster, process) = create_branches().await;
-    let version = run_script(&process, "draft", change).await;
-    merge_into_sides(&process, "draft").await;
-    run_script(&process, "cleanup", change).await;
-    merge_into_sides(&process, "cleanup").await;
+    merge_change_and_revert(&process, change).await;
+    (cluster, process)
+}
+
+async fn merge_change_and_revert(process: &Process, change: &str) {
+    let version = run_script(process, "draft", change).await;
+    merge_into_sides(process, "draft").await;
+    run_script(process, "cleanup", change).await;
+    merge_into_sides(process, "cleanup").await;
     let request = json!({"branch": "draft", "version": version});
     process.database.revert_commit(parse(request)).await.unwrap();
-    merge_into_sides(&process, "draft").await;
-    (cluster, process)
+    merge_into_sides(process, "draft").await;
 }
 
 /// Returns a process that has cached no version.
@@ -98,8 +102,17 @@ async fn send_merge(process: &Process, request: Json) -> Result<u64> {
 
 async fn assert_conflicts_with_repetition(change: &str, history: History) {
     let (cluster, process) = merge_reverted_change(change).await;
+    assert_repetition_conflicts(&cluster, process, change, history).await;
+}
+
+async fn assert_repetition_conflicts(
+    cluster: &Cluster,
+    process: Process,
+    change: &str,
+    history: History,
+) {
     run_script(&process, "left", change).await;
-    let process = extend_history(&cluster, process, history).await;
+    let process = extend_history(cluster, process, history).await;
     process.merge("main", "left", "fail").await.unwrap();
     let expected = read_contents(&process, "left").await;
     for [source, target] in [["right", "left"], ["left", "right"]] {
@@ -107,7 +120,7 @@ async fn assert_conflicts_with_repetition(change: &str, history: History) {
         assert_eq!(code, Some(ErrorCode::Conflict), "{change} into {target}, {history:?}");
     }
     let mut request = json!({"branch": "left", "source": "right", "on_conflict": "target"});
-    if history != History::Retained {
+    if history == History::Expired {
         // It is unknown whether the conflict is real, so only an explicit resolution applies.
         assert_error(
             send_merge(&process, request.clone()).await,
@@ -214,16 +227,129 @@ async fn stacked_branch_merges_without_the_own_commits_of_its_target() {
     }
 }
 
-/// A known issue: the base `review` has merged a change together with its undoing, so it has not written the row.
+/// The base `review` has merged a change together with its undoing, so it has not written the row.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the merge has undone the change")]
 async fn merge_of_two_bases_undoes_no_change_that_a_third_branch_has_reverted() {
-    let (cluster, process) = merge_reverted_change(ROW_CHANGES[0]).await;
-    process.fork("review", "main").await;
-    process.merge("draft", "review", "fail").await.unwrap();
-    merge_into_sides(&process, "review").await;
-    run_script(&process, "left", ROW_CHANGES[0]).await;
-    let process = extend_history(&cluster, process, History::TooManyMerges).await;
-    let result = process.merge("right", "left", "fail").await;
-    assert!(result.is_err(), "the merge has undone the change");
+    for change in ROW_CHANGES.iter().chain(&SCHEMA_CHANGES[..2]) {
+        for history in HISTORIES {
+            let (cluster, process) = merge_reverted_change(change).await;
+            process.fork("review", "main").await;
+            process.merge("draft", "review", "fail").await.unwrap();
+            merge_into_sides(&process, "review").await;
+            assert_repetition_conflicts(&cluster, process, change, history).await;
+        }
+    }
+}
+
+/// The last write of the row in the base `draft` is a merge of a commit that the other base has too.
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_change_whose_revert_precedes_a_common_write() {
+    for history in HISTORIES {
+        let (cluster, process) = create_branches().await;
+        process.fork("common", "main").await;
+        run_script(&process, "common", "MATCH (n:Note) SET n.path = 'b'").await;
+        process.merge("common", "cleanup", "fail").await.unwrap();
+        merge_change_and_revert(&process, ROW_CHANGES[0]).await;
+        process.merge("common", "draft", "fail").await.unwrap();
+        merge_into_sides(&process, "draft").await;
+        assert_repetition_conflicts(&cluster, process, ROW_CHANGES[0], history).await;
+    }
+}
+
+/// The base `cleanup` has merged other branches, which the sides have seen only through it.
+#[tokio::test(start_paused = true)]
+async fn a_change_of_one_base_can_be_undone_beside_a_base_that_has_merged_other_branches() {
+    for history in HISTORIES {
+        let (cluster, process) = create_branches().await;
+        process.fork("agent", "cleanup").await;
+        run_script(&process, "agent", "CREATE (:Note {id: 2, size: 2})").await;
+        process.merge("agent", "cleanup", "fail").await.unwrap();
+        process.delete_branch("agent").await;
+        run_script(&process, "draft", ROW_CHANGES[0]).await;
+        for source in ["draft", "cleanup"] {
+            merge_into_sides(&process, source).await;
+        }
+        run_script(&process, "left", "MATCH (n:Note {id: 1}) SET n.size = 0").await;
+        run_script(&process, "right", "MATCH (n:Note {id: 1}) SET n.path = 'b'").await;
+        let process = extend_history(&cluster, process, history).await;
+        process.merge("left", "right", "fail").await.unwrap();
+        let rows = process.dump("right", None).await.into_iter().filter(|it| it.0.0 == "Note");
+        let values = Json::from_iter(rows.map(|(_, row)| json!([row["size"], row["path"]])));
+        assert_eq!(values, json!([[0, "b"], [2, null]]), "{history:?}");
+    }
+}
+
+/// Both bases write the row and the schema in several commits, which the sides merge one by one. `left` then
+/// undoes the changes of `draft`, and `right` merges it.
+async fn undo_changes_of_interleaved_bases(cleanup_change: &str, history: History) {
+    let (cluster, process) = create_branches().await;
+    for (source, script) in [
+        ("cleanup", cleanup_change),
+        ("draft", "MATCH (n:Note) SET n.size = 1; ALTER TABLE Note RENAME TO Memo"),
+        ("cleanup", "ALTER TABLE File ADD rank INT64"),
+        ("draft", "ALTER TABLE File ADD score INT64"),
+    ] {
+        run_script(&process, source, script).await;
+        merge_into_sides(&process, source).await;
+    }
+    run_script(&process, "left", "MATCH (n:Memo) SET n.size = 0; ALTER TABLE Memo RENAME TO Note")
+        .await;
+    let process = extend_history(&cluster, process, history).await;
+    process.merge("left", "right", "fail").await.unwrap();
+    let rows = process.dump("right", None).await.into_iter().filter(|it| it.0.0 == "Note");
+    assert_eq!(Json::from_iter(rows.map(|(_, row)| row["size"].clone())), json!([0]));
+}
+
+/// The sides have merged two changes of the row, so only their own commits show that none is undone.
+#[tokio::test(start_paused = true)]
+async fn retained_commits_decide_a_merge_after_any_number_of_merges() {
+    undo_changes_of_interleaved_bases("MATCH (n:Note) SET n.path = 'b'", History::TooManyMerges)
+        .await;
+}
+
+/// `cleanup` has undone its change before the sides merged it.
+#[tokio::test(start_paused = true)]
+async fn the_log_decides_a_merge_after_expiry_if_no_merge_had_two_changes_of_a_value() {
+    let change = "MATCH (n:Note) SET n.size = 2; MATCH (n:Note) SET n.size = 0";
+    undo_changes_of_interleaved_bases(change, History::Expired).await;
+}
+
+/// The merge of `cleanup` is a job, or has more rows that both sides changed than its log entry lists.
+#[tokio::test(start_paused = true)]
+async fn a_large_merge_records_the_rows_that_both_sides_have_changed() {
+    for row_count in [100, 6_000] {
+        let insertion = format!("UNWIND range(-{row_count}, 0) AS id CREATE (:Note {{id: id}})");
+        let script = format!("{insertion}; MATCH (n:Note {{id: 1}}) SET n.size = 1");
+        let (cluster, process) = merge_reverted_change(&script).await;
+        let change = "MATCH (n:Note {id: 1}) SET n.size = 1";
+        run_script(&process, "left", change).await;
+        let process = extend_history(&cluster, process, History::Expired).await;
+        assert_error(
+            process.merge("right", "left", "fail").await,
+            ErrorCode::Conflict,
+            "unavailable",
+        );
+    }
+}
+
+/// `other` has the first change of `right` only through a partial merge, so its whole state has fewer ancestors.
+#[tokio::test(start_paused = true)]
+async fn changes_are_ordered_by_the_ancestors_of_their_table_after_a_partial_merge() {
+    let (_cluster, process) = create_branches().await;
+    process.fork("other", "main").await;
+    run_script(&process, "draft", ROW_CHANGES[0]).await;
+    run_script(&process, "cleanup", "CREATE (:File {path: 'b'})").await;
+    for source in ["draft", "cleanup"] {
+        merge_into_sides(&process, source).await;
+    }
+    for (branch, source, size) in [("right", "other", 2), ("other", "right", 1)] {
+        let request = json!({"branch": branch, "source": source, "tables": ["Note"]});
+        send_merge(&process, request).await.unwrap();
+        run_script(&process, branch, &format!("MATCH (n:Note) SET n.size = {size}")).await;
+    }
+    process.merge("other", "right", "fail").await.unwrap();
+    run_script(&process, "left", "MATCH (n:Note) SET n.size = 3").await;
+    let expected = read_contents(&process, "left").await;
+    process.merge("right", "left", "source").await.unwrap();
+    assert_eq!(read_contents(&process, "left").await, expected);
 }

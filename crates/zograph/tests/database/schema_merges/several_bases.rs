@@ -63,6 +63,11 @@ async fn opposite_resolutions_of_an_owner_declaration_conflict() {
     assert_eq!(changes[0]["before"]["owner"]["column"], "head");
 }
 
+/// After a change of the table's definition, the commits of a branch do not tell the base of its rows.
+fn toggle_index(round: usize) -> &'static str {
+    ["CREATE INDEX by_size ON Symbol(size)", "DROP INDEX by_size"][round % 2]
+}
+
 #[tokio::test(start_paused = true)]
 async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
     let harness = diverge(&create_base("s@a t@b"), "", "").await;
@@ -70,7 +75,7 @@ async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
         for (branch, id) in [("left", "s"), ("right", "t")] {
             let update = format!("MATCH (s:Symbol {{id: '{id}'}}) SET s.size = {round}");
             harness.run_script(branch, &update).await;
-            // After a resolved conflict, the commits of a branch do not tell its base.
+            harness.run_script(branch, toggle_index(round)).await;
             harness
                 .commit(branch, json!([upsert("File", json!({"path": "c", "owner": branch}))]))
                 .await;
@@ -94,13 +99,23 @@ async fn owner_whose_base_is_unavailable_needs_its_own_resolution() {
 
 const SET_SIZE: &str = "MATCH (s:Symbol {id: 's'}) SET s.size";
 
-/// `left` updates `s` before each of nine crosswise merges. Each merge resolves a conflict, so the
-/// base of `s` is unavailable in the end. `left` and `right` run `last_updates` before the last.
+/// Like [`merge_nine_rounds`], but the base of `s` is unavailable in the end.
 async fn exhaust_base_depth(base: &str, last_updates: [&str; 2]) -> Harness {
+    merge_nine_rounds(base, toggle_index, last_updates).await
+}
+
+/// `left` updates `s` before each of nine crosswise merges, which resolve a conflict in another row. `left`
+/// and `right` run the script of `get_script` before each, and `last_updates` before the last.
+async fn merge_nine_rounds(
+    base: &str,
+    get_script: fn(usize) -> &'static str,
+    last_updates: [&str; 2],
+) -> Harness {
     let harness = diverge(base, "", "").await;
     for round in 0..9 {
         harness.run_script("left", &format!("{SET_SIZE} = {round}")).await;
         for (branch, update) in ["left", "right"].into_iter().zip(last_updates) {
+            harness.run_script(branch, get_script(round)).await;
             harness.run_script(branch, if round == 8 { update } else { "" }).await;
             let row = json!({"path": "c", "owner": branch});
             harness.commit(branch, json!([upsert("File", row)])).await;
@@ -160,8 +175,15 @@ async fn new_owner_of_a_row_without_a_base_conflicts_in_neither_direction() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "merge base is unavailable")]
 async fn row_of_one_writer_merges_after_many_rounds_with_other_conflicts() {
+    let harness = merge_nine_rounds(&create_base("s@a"), |_| "", ["", ""]).await;
+    harness.run_script("left", &format!("{SET_SIZE} = 100")).await;
+    harness.assert_symbols("fail", &[], "s@a").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "merge base is unavailable")]
+async fn row_of_one_writer_merges_after_many_rounds_with_changes_of_its_table() {
     let harness = exhaust_base_depth(&create_base("s@a"), ["", ""]).await;
     harness.run_script("left", &format!("{SET_SIZE} = 100")).await;
     harness.assert_symbols("fail", &[], "s@a").await;

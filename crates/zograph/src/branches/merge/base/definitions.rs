@@ -12,12 +12,16 @@ use zograph_graph::{
 use zograph_store::boxed_future;
 
 use super::{
-    own_commits::LastWrite,
+    Base,
+    own_commits::TableRow,
     schema::{AMBIGUOUS_NAME, AMBIGUOUS_OWNER, unite_schemas},
     verification::{SideHistory, ValueChanges, VerifiedBase},
 };
 use crate::{
-    branches::{merge::drops::DroppedItem, state::State},
+    branches::{
+        merge::{conflicts::Sides, drops::DroppedItem, overlap::Overlap},
+        state::State,
+    },
     history::Revision,
 };
 
@@ -140,18 +144,54 @@ fn find_table(schema: &Schema, id: TableId) -> Option<&TableSchema> {
     schema.find_table_by_id(id).map(|table| &**table)
 }
 
-/// Lists the fields in which two of the `versions` of one table differ.
-fn list_disputed_fields(versions: &[Option<&TableSchema>]) -> BTreeSet<Field> {
+/// Lists the fields that any of the `versions` of one table has.
+fn list_fields(versions: &[Option<&TableSchema>]) -> BTreeSet<Field> {
     let mut fields = BTreeSet::from([Field::Existence, Field::Name, Field::Owner]);
     for table in versions.iter().flatten() {
         fields.extend(table.columns.iter().map(|column| Field::Column(column.id)));
         fields.extend(table.indexes.iter().map(|index| Field::Index(index.columns.clone())));
     }
+    fields
+}
+
+/// Lists the fields in which two of the `versions` of one table differ.
+fn list_disputed_fields(versions: &[Option<&TableSchema>]) -> BTreeSet<Field> {
+    let mut fields = list_fields(versions);
     fields.retain(|field| {
         let values = Vec::from_iter(versions.iter().filter_map(|table| field.get_value(*table)));
         values.windows(2).any(|pair| pair[0] != pair[1])
     });
     fields
+}
+
+impl Base {
+    /// Returns the tables in which `result`, the merge of `schemas`, has a field other than by the change of
+    /// one side, or that a side has dropped a part of while the other has changed `modified_items`.
+    pub(in crate::branches::merge) fn find_schema_overlap(
+        &self,
+        schemas: Sides<&Schema>,
+        result: &Schema,
+        modified_items: &BTreeSet<DroppedItem>,
+    ) -> Overlap {
+        let items = &self.list_ambiguous_drops() | modified_items;
+        let schemas = [schemas.base, schemas.source, schemas.target, result];
+        let ids = schemas.iter().flat_map(|schema| schema.list_tables()).map(|table| table.id);
+        let mut overlap = Overlap::default();
+        for id in BTreeSet::from_iter(ids) {
+            let versions = schemas.map(|schema| find_table(schema, id));
+            let is_sum = |field: &Field| {
+                let [base, source, target, result] = versions.map(|table| field.get_value(table));
+                (target == base && result == source) || (source == base && result == target)
+            };
+            let is_unchanged = versions.windows(2).all(|pair| pair[0] == pair[1]);
+            if items.iter().any(|item| item.0 == id)
+                || !(is_unchanged || list_fields(&versions).iter().all(is_sum))
+            {
+                versions.iter().flatten().for_each(|table| overlap.insert_table(table));
+            }
+        }
+        overlap
+    }
 }
 
 /// One field of the table `id`, in which the merge bases disagree.
@@ -251,12 +291,15 @@ impl VerifiedBase {
             return Ok(Verdict::Equal);
         }
         let database = &self.sides.database;
-        let history = match self.open_history(commits, table).await? {
+        let side_history = self.open_history(commits, table).await?;
+        let (history, spans) = match &side_history {
             SideHistory::SingleMerge => return Ok(Verdict::Equal),
-            SideHistory::Available(history) => history,
+            SideHistory::Available(history) => {
+                (&**history, history.open_spans(database).await?.unwrap_or_default().to_vec())
+            }
             SideHistory::Unavailable(history) => {
                 let mut values = versions.iter().filter_map(|table| field.get_value(*table));
-                let (tree, key) = Schema::ROW_KEY;
+                let (history, row) = (history.as_deref(), &TableRow { table, key: None });
                 // Two names of one index are no conflict.
                 let is_index_name = matches!(field, Field::Index(_))
                     && ![&own, &other].contains(&&FieldValue::Absent);
@@ -267,18 +310,26 @@ impl VerifiedBase {
                 let may_have_differed = match history {
                     _ if is_index_name || is_added_once => false,
                     _ if own != base => other == base && values.any(|value| value == own),
-                    Some(history) => {
-                        history.classify_last_write(database, side, tree, &key).await?
-                            != LastWrite::Common
-                    }
+                    Some(it) => !it.classify_last_write(database, side, row).await?.is_common(),
                     None => true,
                 };
-                let is_unknown = may_have_differed && self.has_several_writers(table, None).await?;
-                return Ok(if is_unknown { Verdict::Unknown } else { Verdict::Equal });
+                // A base that lacks the table or the columns of the field has no value for it.
+                let has_base_value =
+                    |index: &usize| field.get_value(versions[*index]).is_some_and(|it| it == base);
+                let writer_indexes = (0..versions.len()).filter(has_base_value).collect();
+                if !may_have_differed
+                    || self.is_order_irrelevant(row, writer_indexes, history).await?
+                {
+                    return Ok(Verdict::Equal);
+                }
+                match self.read_all_spans(history, row).await? {
+                    Some(spans) => spans,
+                    None => return Ok(Verdict::Unknown),
+                }
             }
         };
         let mut changes = ValueChanges::new(own != base);
-        for states in history.open_spans(database).await?.unwrap_or_default() {
+        for states in &spans {
             let schemas = states.each_ref().map(|it| earlier_schemas.translate_schema(it));
             let [before, after] = schemas.each_ref().map(|it| field.get_value(find_table(it, id)));
             if before != after {
@@ -289,7 +340,7 @@ impl VerifiedBase {
                 );
             }
         }
-        let is_different = self.had_other_value(&history, table, changes).await?;
+        let is_different = self.had_other_value(history, table, changes).await?;
         Ok(if is_different { Verdict::Different } else { Verdict::Equal })
     }
 }

@@ -1,33 +1,44 @@
 //! The commits that some states descend from and others do not, in the graph of one table.
 //!
-//! If none of them has changed a row, and the merges among them had no conflict, the first states
+//! If none of them has changed a row, and no merge among them had a conflict in it, the first states
 //! still have the row of the common ancestors. That replaces an unavailable base, so branches can
 //! merge each other crosswise for any number of rounds.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
+    sync::{Arc, OnceLock},
+};
 
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use zograph_commit::{ErrorCode, Result, format::WriteRecord};
-use zograph_graph::{Identity, TableSchema};
+use zograph_graph::{Identity, Schema, TableSchema};
 use zograph_store::boxed_future;
-use zograph_table::TreeId;
 
 use crate::{
-    CommitKind, Database,
+    CommitInfo, CommitKind, Database,
     branches::{
         commit_ranges::{CommitRange, CommitScanner},
-        merge::apply::MergeOutcome,
+        decode_stored,
+        merge::{apply::MergeOutcome, overlap::Overlap},
         state::State,
         table_ancestry::TableAncestry,
+        working_set::reserve_batch,
     },
     counts::split_result,
-    history::describe_commit,
+    history::{CommitDetails, Revision, describe_commit},
 };
 
-/// Bounds the merges whose results are read, and the pairs of states that are opened.
+/// Bounds the merges whose results are read, and the pairs of states that stay open.
 const MAX_MERGE_COUNT: usize = 64;
+/// More own commits of a side count as unavailable, because their log is read.
+pub(super) const MAX_COMMIT_COUNT: u64 = 100_000;
+/// The spans that [`History::open_changing_spans`] opens at once.
+const MAX_CONCURRENT_SPAN_COUNT: usize = 4;
+/// The memory of one merge in a [`LogSummary`], besides its names.
+const MERGE_BYTES: usize = 192;
 
 /// Compares the states `own` with the states `others`. It reads nothing before its first use.
 pub(super) struct OwnCommits {
@@ -48,6 +59,11 @@ pub(super) struct History {
     summary: OnceCell<Option<LogSummary>>,
     has_resolved_conflict: OnceCell<bool>,
     span_states: OnceCell<Option<Vec<[State; 2]>>>,
+    /// [`MAX_MERGE_COUNT`] does not apply, and the summary has its `parents` and `overlap`.
+    is_unlimited: bool,
+    unlimited: OnceLock<Box<History>>,
+    /// Set once a state around a span has been unavailable.
+    has_unavailable_span: OnceLock<()>,
 }
 
 #[derive(Default)]
@@ -57,17 +73,45 @@ pub(super) struct LogSummary {
     merges: Vec<(String, String)>,
     /// The branch of each run of commits other than merges, and the versions before and after it.
     spans: Vec<(String, [u64; 2])>,
+    /// The states that the commits have merged or forked, and the one before each range.
+    parents: BTreeSet<Revision>,
+    /// That of all merges.
+    overlap: Overlap,
+    /// A release that records no [`Overlap`] has made one of the merges.
+    has_unknown_overlap: bool,
+}
+
+/// The row `key` of `table`, or without a key the row of the schema.
+#[derive(Clone, Copy)]
+pub(super) struct TableRow<'a> {
+    pub(super) table: &'a TableSchema,
+    pub(super) key: Option<&'a [u8]>,
 }
 
 /// The origin of the last write of a row in a side.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LastWrite {
-    /// A common ancestor, or a merge or fork of one. No own commit has changed the row since the side
-    /// has had all bases.
-    Common,
+    /// A common ancestor. The side has had this row ever since.
+    Inherited,
+    /// A merge that has brought the write of a common ancestor. No own commit has changed the row since the
+    /// side has had all bases.
+    Merged,
     /// An own commit of mutations or a query.
     Own,
     Unknown,
+}
+
+impl LastWrite {
+    pub(super) fn is_common(self) -> bool {
+        matches!(self, Self::Inherited | Self::Merged)
+    }
+}
+
+/// Returns the states in `range`, with the creation of its incarnation if it starts there.
+fn list_revisions(range: &CommitRange) -> RangeInclusive<Revision> {
+    let is_creation = range.after_version == range.incarnation.created_version;
+    let to_revision = |version| Revision { branch: range.incarnation.branch.clone(), version };
+    to_revision(range.after_version + u64::from(!is_creation))..=to_revision(range.last_version)
 }
 
 /// Turns the error of a version or branch that is gone into `None`.
@@ -93,15 +137,10 @@ impl OwnCommits {
         })
     }
 
-    /// Returns the commits of each of `states` that none of the others has.
-    pub(super) fn create_for_each(states: &[&State]) -> Vec<Self> {
-        let create = |index: usize| {
-            let others = states[..index].iter().chain(&states[index + 1..]);
-            let ordered = others.chain([&states[index]]).copied().cloned().collect();
-            let [own_commits, _] = Self::create_pair(&ordered, states.len() - 1);
-            own_commits
-        };
-        (0..states.len()).map(create).collect()
+    /// Returns the commits of `state` that `other` lacks.
+    pub(super) fn from_difference(state: &State, other: &State) -> Self {
+        let [own_commits, _] = Self::create_pair(&Arc::from([other.clone(), state.clone()]), 1);
+        own_commits
     }
 
     /// Returns `None` if the identities `table` have different ancestors.
@@ -135,7 +174,9 @@ impl OwnCommits {
         key: &[u8],
     ) -> Result<bool> {
         let Some(history) = self.find_history(&table.identities).await? else { return Ok(false) };
-        if history.may_have_resolved_conflict(database).await? {
+        if history.may_have_resolved_conflict(database).await?
+            && history.may_have_overlap(database, &TableRow { table, key: Some(key) }).await?
+        {
             return Ok(false);
         }
         let Some(spans) = history.open_spans(database).await? else { return Ok(false) };
@@ -158,6 +199,13 @@ impl History {
         self.ranges.iter().map(CommitRange::count_commits).sum()
     }
 
+    /// Returns the same commits without [`MAX_MERGE_COUNT`], unless they exceed [`MAX_COMMIT_COUNT`].
+    pub(super) fn remove_merge_limit(&self) -> Option<&Self> {
+        let create = || Self { ranges: self.ranges.clone(), is_unlimited: true, ..Self::default() };
+        (self.count_commits() <= MAX_COMMIT_COUNT)
+            .then(|| &**self.unlimited.get_or_init(|| Box::new(create())))
+    }
+
     /// Returns `None` if a log is unavailable, or has too many spans.
     pub(super) async fn summarize_log(&self, database: &Database) -> Result<Option<&LogSummary>> {
         let read_summary = || async { ignore_unavailable(self.read_summary(database).await) };
@@ -170,22 +218,55 @@ impl History {
         for range in &self.ranges {
             let (name, mut span_end) = (&range.incarnation.branch, range.last_version);
             let mut commits = CommitScanner::new(database, range)?;
-            while let Some(commit) = commits.read_previous().await? {
-                if !matches!(commit.kind, CommitKind::Merge | CommitKind::PartialMerge) {
+            while let Some(entry) = commits.read_previous_entry().await? {
+                let (kind, overlap) = CommitDetails::decode_attachment(&entry)?;
+                if !matches!(kind, CommitKind::Merge | CommitKind::PartialMerge) {
                     continue;
                 }
+                match overlap.filter(|_| self.is_unlimited) {
+                    Some(overlap) => {
+                        reserve_batch(2 * overlap.len())?;
+                        summary.overlap.extend(decode_stored("log entry", overlap)?);
+                    }
+                    None => summary.has_unknown_overlap = true,
+                }
+                let commit = describe_commit(name, entry)?;
                 summary.add_span(name, [commit.version, span_end]);
                 span_end = commit.version - 1;
                 summary.merge_count += 1;
-                if summary.merge_count <= MAX_MERGE_COUNT {
+                if self.is_unlimited {
+                    reserve_batch(MERGE_BYTES + 3 * name.len() + commit.write_id.len())?;
+                    summary.parents.extend(find_source(&commit));
+                }
+                if self.is_unlimited || summary.merge_count <= MAX_MERGE_COUNT {
                     summary.merges.push((name.clone(), commit.write_id));
                 } else if summary.spans.len() > MAX_MERGE_COUNT {
                     return Ok(None);
                 }
             }
             summary.add_span(name, [range.after_version, span_end]);
+            if self.is_unlimited {
+                let version = range.after_version;
+                summary.parents.insert(Revision { branch: name.clone(), version });
+                if version == range.incarnation.created_version {
+                    let entry = database.get_branch(name)?.read_log_entry(version).await?;
+                    summary.parents.extend(find_source(&describe_commit(name, entry)?));
+                }
+            }
         }
         Ok(Some(summary))
+    }
+
+    /// Returns whether both sides of one of these merges may have changed `row`.
+    pub(super) async fn may_have_overlap(
+        &self,
+        database: &Database,
+        row: &TableRow<'_>,
+    ) -> Result<bool> {
+        let Some(history) = self.remove_merge_limit() else { return Ok(true) };
+        Ok(history.summarize_log(database).await?.is_none_or(|summary| {
+            summary.has_unknown_overlap || summary.overlap.may_contain(row.table, row.key)
+        }))
     }
 
     async fn may_have_resolved_conflict(&self, database: &Database) -> Result<bool> {
@@ -194,7 +275,7 @@ impl History {
             || self.has_resolved_conflict(database).await?)
     }
 
-    /// Examines only the first [`MAX_MERGE_COUNT`] merges.
+    /// Examines only the merges that the summary lists.
     #[boxed_future]
     pub(super) async fn has_resolved_conflict(&self, database: &Database) -> Result<bool> {
         let Some(summary) = self.summarize_log(database).await? else { return Ok(false) };
@@ -210,55 +291,144 @@ impl History {
         self.has_resolved_conflict.get_or_try_init(find_conflict).await.copied()
     }
 
-    /// Classifies the last write of `key` in `tree` of `side`, whose own commits these are. It reads the
-    /// version of the row and the log, which do not expire, and the origin of an inherited row.
+    /// Classifies the last write of `row` in `side`, whose own commits these are. It reads the version of
+    /// the row and the log, which do not expire, and the state from which a fork or a merge took the row.
     #[boxed_future]
     pub(super) async fn classify_last_write(
         &self,
         database: &Database,
         side: &State,
-        tree: TreeId,
-        key: &[u8],
+        row: &TableRow<'_>,
     ) -> Result<LastWrite> {
-        let (incarnation, cell) = (side.to_ancestor().0, side.snapshot.get(tree, key).await?);
+        let (mut state, mut is_merged) = (side.clone(), false);
+        loop {
+            let Some(commit) = self.find_last_write(database, &state, row).await? else {
+                return Ok(LastWrite::Unknown);
+            };
+            let source = match commit.as_ref().map(|commit| (commit.kind, find_source(commit))) {
+                None => None,
+                Some((CommitKind::Commit, _)) if !is_merged => return Ok(LastWrite::Own),
+                Some((CommitKind::CreateBranch, source)) => source,
+                Some((CommitKind::Merge | CommitKind::PartialMerge, source)) => {
+                    is_merged = true;
+                    source
+                }
+                Some(_) => return Ok(LastWrite::Unknown),
+            };
+            let is_own =
+                |it: &Revision| self.ranges.iter().any(|range| list_revisions(range).contains(it));
+            let Some(source) = source.filter(is_own) else {
+                return Ok(if is_merged { LastWrite::Merged } else { LastWrite::Inherited });
+            };
+            match ignore_unavailable(database.open_revision(&source).await.map(Some))? {
+                Some(source) => state = source,
+                None => return Ok(LastWrite::Unknown),
+            }
+        }
+    }
+
+    /// Returns the commit of the incarnation of `state` that wrote `row` last, if it is one of these.
+    /// Returns `None` if that is unknown.
+    async fn find_last_write(
+        &self,
+        database: &Database,
+        state: &State,
+        &TableRow { table, key }: &TableRow<'_>,
+    ) -> Result<Option<Option<CommitInfo>>> {
+        let incarnation = state.to_ancestor().0;
         let Some(range) = self.ranges.iter().find(|range| range.incarnation == incarnation) else {
-            return Ok(LastWrite::Common);
+            return Ok(Some(None));
         };
-        let version = cell.as_ref().map_or(side.snapshot.get_purged_version(tree), |it| it.version);
+        let (schema_tree, schema_key) = Schema::ROW_KEY;
+        let (tree, key) = match (key, state.find_table_by_identities(&table.identities)) {
+            (None, _) => (schema_tree, &schema_key[..]),
+            (Some(key), Some(table)) => (state.locate_rows(table.id).1, key),
+            (Some(_), None) => return Ok(None),
+        };
+        let cell = state.snapshot.get(tree, key).await?;
+        let version =
+            cell.as_ref().map_or(state.snapshot.get_purged_version(tree), |it| it.version);
         let version = version.max(incarnation.created_version);
         if version <= range.after_version && range.after_version > incarnation.created_version {
-            return Ok(LastWrite::Common);
+            return Ok(Some(None));
         } else if cell.is_none() && version > incarnation.created_version {
             // A tombstone of any earlier commit may have been dropped.
-            return Ok(LastWrite::Unknown);
+            return Ok(None);
         }
         let entry = database.get_branch(&incarnation.branch)?.read_log_entry(version).await?;
-        let commit = describe_commit(&incarnation.branch, entry)?;
-        let has_source = |range: &CommitRange| {
-            let is_creation = range.after_version == range.incarnation.created_version;
-            let versions = range.after_version + u64::from(!is_creation)..=range.last_version;
-            commit.source.as_ref() == Some(&range.incarnation.branch)
-                && commit.source_version.is_some_and(|version| versions.contains(&version))
-        };
-        if commit.kind == CommitKind::CreateBranch
-            && self.ranges.iter().any(has_source)
-            && let Some(source) = &commit.source
+        Ok(Some(Some(describe_commit(&incarnation.branch, entry)?)))
+    }
+
+    /// Returns whether the commits `side` have merged or forked no state before `base`, whose own commits
+    /// these are, in which one of these had written `row`.
+    #[boxed_future]
+    pub(super) async fn hides_writes(
+        &self,
+        database: &Database,
+        base: &State,
+        row: &TableRow<'_>,
+        side: Option<&Self>,
+    ) -> Result<bool> {
+        let is_inherited =
+            self.classify_last_write(database, base, row).await? == LastWrite::Inherited;
+        // The other branches count too: a merge writes nothing if its source has undone its own change.
+        let incarnation = base.to_ancestor().0;
+        for range in self.ranges.iter().filter(|it| !is_inherited || it.incarnation != incarnation)
         {
-            let origin = database.open_state(source, commit.source_version).await.map(Some);
-            return match ignore_unavailable(origin)? {
-                Some(origin) => self.classify_last_write(database, &origin, tree, key).await,
-                None => Ok(LastWrite::Unknown),
-            };
-        }
-        Ok(match commit.kind {
-            CommitKind::Commit => LastWrite::Own,
-            CommitKind::Merge | CommitKind::PartialMerge | CommitKind::CreateBranch
-                if !self.ranges.iter().any(has_source) =>
-            {
-                LastWrite::Common
+            let Some(side) = side.and_then(Self::remove_merge_limit) else { return Ok(false) };
+            let Some(summary) = side.summarize_log(database).await? else { return Ok(false) };
+            // An earlier state of the same incarnation has no later write.
+            let parents = summary.parents.range(list_revisions(range));
+            let Some(parent) = parents.rev().find(|it| **it != base.revision) else { continue };
+            if range.incarnation == incarnation {
+                return Ok(false);
             }
-            _ => LastWrite::Unknown,
-        })
+            let state = ignore_unavailable(database.open_revision(parent).await.map(Some))?;
+            let Some(state) = state else { return Ok(false) };
+            let has_table = state.find_table_by_identities(&row.table.identities).is_some();
+            if (has_table || row.key.is_none())
+                && self.classify_last_write(database, &state, row).await? != LastWrite::Inherited
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the states around the spans that have changed `row` or the schema, or `None` if a span is
+    /// unavailable. It keeps no other state open, so it suits any number of spans.
+    #[boxed_future]
+    pub(super) async fn open_changing_spans(
+        &self,
+        database: &Database,
+        &TableRow { table, key }: &TableRow<'_>,
+    ) -> Result<Option<Vec<[State; 2]>>> {
+        let summary = self.summarize_log(database).await?;
+        let Some(LogSummary { spans, .. }) =
+            summary.filter(|_| self.has_unavailable_span.get().is_none())
+        else {
+            return Ok(None);
+        };
+        let open_if_changing = |index: usize| async move {
+            let [before, after] = open_span(database, &spans[index]).await?;
+            let mut is_changing = before.schema != after.schema;
+            if let (Some(key), Some(TableSchema { id, .. }), false) =
+                (key, before.find_table_by_identities(&table.identities), is_changing)
+            {
+                is_changing =
+                    before.get_value(*id, key).await? != after.get_value(*id, key).await?;
+            }
+            Ok(is_changing.then_some([before, after]))
+        };
+        let states = stream::iter(0..spans.len())
+            .map(open_if_changing)
+            .buffered(MAX_CONCURRENT_SPAN_COUNT)
+            .try_filter_map(|states| std::future::ready(Ok(states)));
+        let states = ignore_unavailable(states.try_collect().await.map(Some))?;
+        if states.is_none() {
+            _ = self.has_unavailable_span.set(());
+        }
+        Ok(states)
     }
 
     /// Returns the states before and after each span, or `None` if some are unavailable.
@@ -266,15 +436,27 @@ impl History {
         let Some(summary) = self.summarize_log(database).await? else { return Ok(None) };
         let open_states = async {
             let mut states = Vec::new();
-            for (name, versions) in &summary.spans {
-                let [before, after] = versions.map(|it| database.open_state(name, Some(it)));
-                states.push(futures::try_join!(before, after)?.into());
+            for span in &summary.spans {
+                states.push(open_span(database, span).await?);
             }
             Ok(Some(states))
         };
         let open_available = || async { ignore_unavailable(Box::pin(open_states).await) };
         Ok(self.span_states.get_or_try_init(open_available).await?.as_deref())
     }
+}
+
+async fn open_span(
+    database: &Database,
+    (name, versions): &(String, [u64; 2]),
+) -> Result<[State; 2]> {
+    let [before, after] = versions.map(|version| database.open_state(name, Some(version)));
+    Ok(futures::try_join!(before, after)?.into())
+}
+
+/// Returns the state that `commit` has merged or forked.
+fn find_source(commit: &CommitInfo) -> Option<Revision> {
+    Some(Revision { branch: commit.source.clone()?, version: commit.source_version? })
 }
 
 impl LogSummary {

@@ -3,12 +3,13 @@
 //! A side that has also merged earlier versions of a base can have got another value than the merge
 //! of the bases has. A later change to the latter would then look like no change, and be undone. So
 //! a value is ambiguous if a side had another one before its own commits changed it. If those commits
-//! are unavailable, the value is unknown unless the rows of the bases or that of the side rule that out.
+//! are many or unavailable, the versions of the row in the side and in the bases can rule that out. Otherwise
+//! all of them are read, and the value is unknown if one has expired.
 
 use std::{
     borrow::Cow,
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use futures::future::try_join_all;
@@ -22,7 +23,7 @@ use zograph_store::boxed_future;
 use super::{
     Base, KnownValues,
     definitions::EarlierSchemas,
-    own_commits::{History, LastWrite, OwnCommits},
+    own_commits::{History, LastWrite, MAX_COMMIT_COUNT, OwnCommits, TableRow},
 };
 use crate::{
     Database,
@@ -36,9 +37,6 @@ use crate::{
     history::Revision,
 };
 
-/// More own commits of a side count as unavailable, because their log is read.
-const MAX_COMMIT_COUNT: u64 = 100_000;
-
 /// One row in the columns of a side. A column that a state lacks is `None`, and so is every column
 /// of a row that it lacks.
 type RowValues = Vec<Option<Value>>;
@@ -48,16 +46,16 @@ pub(super) struct MergeSides {
     pub(super) database: Database,
     /// Each side with its own commits.
     pub(super) sides: [(State, OwnCommits); 2],
-    /// Whether a state descends from all merge bases of a table.
-    descent_flags: Mutex<BTreeMap<(Revision, TableId), bool>>,
+    /// The results of [`VerifiedBase::count_commits_after_bases`].
+    commit_counts: Mutex<BTreeMap<(Revision, TableId), Option<u64>>>,
 }
 
 /// The merge of several bases, with further ambiguous values and definitions.
 pub(in crate::branches) struct VerifiedBase {
     pub(super) base: Base,
     pub(super) sides: Arc<MergeSides>,
-    /// The own commits of each merge base, once they are needed.
-    base_commits: OnceLock<Vec<OwnCommits>>,
+    /// The commits of one merge base that another lacks, by their indexes.
+    base_commits: Mutex<BTreeMap<[usize; 2], Arc<OwnCommits>>>,
     /// `None` if it is that of `base`.
     pub(super) schema: Option<Schema>,
     /// In addition to those of `base`.
@@ -72,7 +70,8 @@ pub(super) enum SideHistory {
     SingleMerge,
     /// The states around its spans are open.
     Available(Arc<History>),
-    /// `None` if not even the ranges of the commits are known.
+    /// It has too many spans to keep them open, or some have expired. `None` if not even the ranges of the
+    /// commits are known.
     Unavailable(Option<Arc<History>>),
 }
 
@@ -99,7 +98,7 @@ impl MergeSides {
         let [second_commits, first_commits] =
             OwnCommits::create_pair(&Arc::from([first.clone(), second.clone()]), 1);
         let sides = [(first.clone(), first_commits), (second.clone(), second_commits)];
-        Arc::new(Self { database: database.clone(), sides, descent_flags: Mutex::default() })
+        Arc::new(Self { database: database.clone(), sides, commit_counts: Mutex::default() })
     }
 }
 
@@ -260,24 +259,31 @@ impl VerifiedBase {
         if try_join_all(reads).await?.windows(2).all(|pair| pair[0] == pair[1]) {
             return Ok(value);
         }
-        let mut unverified_sides = Vec::new();
+        let (database, mut unverified_sides) = (&self.sides.database, Vec::new());
         for (index, (side, commits)) in self.sides.sides.iter().enumerate() {
             let Some(side_table) = side.find_table(id) else { continue };
             match self.open_history(commits, side_table).await? {
                 SideHistory::SingleMerge => {}
                 SideHistory::Available(history) => {
-                    let columns = self.compare_side(table, key, &value, side, &history).await?;
+                    let spans = history.open_spans(database).await?.unwrap_or_default();
+                    let columns =
+                        self.compare_side(table, key, &value, side, (&history, spans)).await?;
                     value = mark_columns(table, key, value, &columns)?;
                 }
                 SideHistory::Unavailable(history) => unverified_sides.push((index, history)),
             }
         }
         for (index, history) in unverified_sides {
-            if self.may_have_had_other_row(table, key, &value, index, history).await?
-                && self.has_several_writers(table, Some(key)).await?
-            {
-                return Ok(BaseValue::Unknown);
+            let (side, history) = (&self.sides.sides[index].0, history.as_deref());
+            if !self.may_have_had_other_row(table, key, &value, index, history).await? {
+                continue;
             }
+            let row = &TableRow { table: side.schema.get_table_by_id(id)?, key: Some(key) };
+            let Some((history, spans)) = self.read_all_spans(history, row).await? else {
+                return Ok(BaseValue::Unknown);
+            };
+            let columns = self.compare_side(table, key, &value, side, (history, &spans)).await?;
+            value = mark_columns(table, key, value, &columns)?;
         }
         Ok(value)
     }
@@ -303,31 +309,50 @@ impl VerifiedBase {
         mark_columns(table, key, value, &Vec::from_iter(added_columns.iter().map(|it| it.id)))
     }
 
-    /// Returns whether the own commits of two bases may have written the row `key` of `table`, or without a
-    /// key the schema. Otherwise no base has undone a change that another has also made.
+    /// Returns whether the value of `row` in a side cannot depend on the versions that its own commits `side`
+    /// have merged. That holds if those have seen writes of only one base, or if none has merged two changes
+    /// of the row. `writer_indexes` are those of the bases that have the merged value.
     #[boxed_future]
-    pub(super) async fn has_several_writers(
+    pub(super) async fn is_order_irrelevant(
         &self,
-        table: &TableSchema,
-        key: Option<&[u8]>,
+        row: &TableRow<'_>,
+        writer_indexes: Vec<usize>,
+        side: Option<&History>,
     ) -> Result<bool> {
-        let (states, mut writer_count) = (self.base.list_states(), 0);
-        let base_commits = self.base_commits.get_or_init(|| OwnCommits::create_for_each(&states));
-        let (schema_tree, schema_key) = Schema::ROW_KEY;
-        for (index, commits) in base_commits.iter().enumerate() {
-            let state = states[index];
-            let (tree, key) = match key {
-                Some(_) if state.find_table(table.id).is_none() => continue,
-                Some(key) => (state.locate_rows(table.id).1, key),
-                None => (schema_tree, &schema_key[..]),
-            };
-            let last_write = match commits.find_history(&table.identities).await? {
-                Some(it) => it.classify_last_write(&self.sides.database, state, tree, key).await?,
-                None => LastWrite::Unknown,
-            };
-            writer_count += usize::from(last_write != LastWrite::Common);
+        let (database, states) = (&self.sides.database, self.base.list_states());
+        'writers: for writer_index in writer_indexes {
+            for index in (0..states.len()).filter(|index| *index != writer_index) {
+                let state = states[index];
+                if row.key.is_some() && state.find_table(row.table.id).is_none() {
+                    continue;
+                }
+                let create = || Arc::new(OwnCommits::from_difference(state, states[writer_index]));
+                let commits = Arc::clone(
+                    self.base_commits.lock().entry([index, writer_index]).or_insert_with(create),
+                );
+                match commits.find_history(&row.table.identities).await? {
+                    Some(it) if it.hides_writes(database, state, row, side).await? => {}
+                    _ => continue 'writers,
+                }
+            }
+            return Ok(true);
         }
-        Ok(writer_count > 1)
+        Ok(match side {
+            Some(side) => !side.may_have_overlap(database, row).await?,
+            None => false,
+        })
+    }
+
+    /// Returns `history` without its limit on merges, and the spans that have changed `row`, unless some of
+    /// its commits are unavailable.
+    pub(super) async fn read_all_spans<'a>(
+        &self,
+        history: Option<&'a History>,
+        row: &TableRow<'_>,
+    ) -> Result<Option<(&'a History, Vec<[State; 2]>)>> {
+        let Some(history) = history.and_then(History::remove_merge_limit) else { return Ok(None) };
+        let spans = history.open_changing_spans(&self.sides.database, row).await?;
+        Ok(spans.map(|spans| (history, spans)))
     }
 
     pub(super) async fn open_history(
@@ -349,7 +374,7 @@ impl VerifiedBase {
         Ok(SideHistory::Unavailable(Some(history)))
     }
 
-    /// Lists the columns in which `side` differed from `value` before the commits of `history`.
+    /// Lists the columns in which `side` differed from `value` before the `spans` of `history`.
     #[boxed_future]
     async fn compare_side(
         &self,
@@ -357,11 +382,10 @@ impl VerifiedBase {
         key: &[u8],
         value: &BaseValue,
         side: &State,
-        history: &History,
+        (history, spans): (&History, &[[State; 2]]),
     ) -> Result<Vec<ColumnId>> {
         let (side_table, base_row) =
             (side.schema.get_table_by_id(table.id)?, decode_base_row(table, key, value)?);
-        let spans = history.open_spans(&self.sides.database).await?.unwrap_or_default();
         let (span_table, mut row_changes) = (add_earlier_identities(side_table, spans), Vec::new());
         for states in spans {
             let [before, after] = states.each_ref().map(|it| read_row(it, &span_table, key));
@@ -391,7 +415,7 @@ impl VerifiedBase {
 
     /// Like [`Self::compare_side`], without the earlier versions of the side with `side_index`. Where the
     /// bases disagree and the sides differ, that side may have kept the value of one base, or may have
-    /// written `value` itself.
+    /// written `value` itself. Both need a value that depends on the order of merges.
     #[boxed_future]
     async fn may_have_had_other_row(
         &self,
@@ -399,7 +423,7 @@ impl VerifiedBase {
         key: &[u8],
         value: &BaseValue,
         side_index: usize,
-        history: Option<Arc<History>>,
+        history: Option<&History>,
     ) -> Result<bool> {
         let [side, other] = [side_index, 1 - side_index].map(|index| &self.sides.sides[index].0);
         let Some(tables) = side.find_table(table.id).zip(other.find_table(table.id)) else {
@@ -408,36 +432,47 @@ impl VerifiedBase {
         let (side_row, other_row) =
             futures::try_join!(read_row(side, table, key), read_row(other, table, key))?;
         let (base_row, mut versions) = (decode_base_row(table, key, value)?, Vec::new());
-        for state in self.base.list_states() {
+        for (base_index, state) in self.base.list_states().into_iter().enumerate() {
             if state.find_table(table.id).is_some() {
-                versions.push(read_row(state, table, key).await?);
+                versions.push((base_index, read_row(state, table, key).await?));
             }
         }
-        let (database, tree) = (&self.sides.database, side.locate_rows(table.id).1);
+        let (database, row) = (&self.sides.database, &TableRow { table, key: Some(key) });
         let last_write = match history {
-            Some(history) => history.classify_last_write(database, side, tree, key).await?,
+            Some(history) => {
+                history
+                    .classify_last_write(database, side, &TableRow { table: tables.0, ..*row })
+                    .await?
+            }
             None => LastWrite::Unknown,
         };
-        Ok(list_compared_columns(table, tables.0).into_iter().any(|(index, _)| {
+        let mut columns = list_compared_columns(table, tables.0);
+        columns.retain(|&(index, _)| {
             let (id, own) = (table.columns[index].id, &side_row[index]);
             let has_base_value = match index {
                 0 => !value.may_be_absent(),
                 _ => !value.is_ambiguous(id) && tables.1.find_column_by_id(id).is_some(),
             };
             let may_have_differed = match *own == base_row[index] {
-                true => last_write != LastWrite::Common,
+                true => !last_write.is_common(),
                 // Only the tombstone of an own commit shows which value that commit has changed.
                 false if own.is_none() && last_write == LastWrite::Own => false,
                 false => {
                     other_row[index] == base_row[index]
-                        && versions.iter().any(|version| version[index] == *own)
+                        && versions.iter().any(|(_, version)| version[index] == *own)
                 }
             };
             has_base_value
                 && may_have_differed
                 && *own != other_row[index]
-                && versions.windows(2).any(|pair| pair[0][index] != pair[1][index])
-        }))
+                && versions.windows(2).any(|pair| pair[0].1[index] != pair[1].1[index])
+        });
+        if columns.is_empty() {
+            return Ok(false);
+        }
+        versions.retain(|(_, it)| columns.iter().all(|&(index, _)| it[index] == base_row[index]));
+        let writer_indexes = versions.into_iter().map(|(base_index, _)| base_index).collect();
+        Ok(!self.is_order_irrelevant(row, writer_indexes, history).await?)
     }
 
     /// Returns whether a side differed from the base once it had merged all bases, before `changes`.
@@ -445,33 +480,47 @@ impl VerifiedBase {
         &self,
         history: &History,
         table: &TableSchema,
-        ValueChanges { is_different, mut changes }: ValueChanges<'_>,
+        ValueChanges { is_different, changes }: ValueChanges<'_>,
     ) -> Result<bool> {
-        changes.sort_by_key(|(state, ..)| state.to_ancestor().1.commit_count);
-        if !changes.first().map_or(is_different, |&(.., was_different)| was_different) {
+        if changes.iter().all(|&(.., was_different)| !was_different)
+            && !(changes.is_empty() && is_different)
+        {
             return Ok(false);
         }
-        // A change that precedes the merge of a base tells nothing about the merge of all.
-        for (state, has_table, _) in changes {
-            if !has_table || !self.descends_from_bases(state, table).await? {
-                return Ok(false);
+        // The first change has the fewest ancestors in `table`. Those of the whole state omit partial merges.
+        let mut order_keys = Vec::new();
+        for (state, has_table, was_different) in changes {
+            match self.count_commits_after_bases(state, table).await? {
+                Some(commit_count) if has_table => order_keys.push((commit_count, !was_different)),
+                // A change that precedes the merge of a base tells nothing about the merge of all.
+                _ => return Ok(false),
             }
+        }
+        if order_keys.into_iter().min().is_some_and(|(_, was_equal)| was_equal) {
+            return Ok(false);
         }
         // A resolution is a change too, and counts as one while the side differs from the base.
         Ok(!is_different || !history.has_resolved_conflict(&self.sides.database).await?)
     }
 
-    /// Returns whether every merge base is an ancestor of `state` in `table`.
-    async fn descends_from_bases(&self, state: &State, table: &TableSchema) -> Result<bool> {
-        let (flags, flag_key) = (&self.sides.descent_flags, (state.revision.clone(), table.id));
-        if let Some(&is_descendant) = flags.lock().get(&flag_key) {
-            return Ok(is_descendant);
+    /// Counts the ancestors of `state` in `table` that no merge base has. Returns `None` unless every merge
+    /// base is one of its ancestors.
+    async fn count_commits_after_bases(
+        &self,
+        state: &State,
+        table: &TableSchema,
+    ) -> Result<Option<u64>> {
+        let (counts, count_key) = (&self.sides.commit_counts, (state.revision.clone(), table.id));
+        if let Some(&count) = counts.lock().get(&count_key) {
+            return Ok(count);
         }
         let states = Arc::from_iter(self.base.list_states().into_iter().chain([state]).cloned());
-        let [_, base_commits] = OwnCommits::create_pair(&states, states.len() - 1);
-        let missing = base_commits.find_history(&table.identities).await?;
-        let is_descendant = missing.is_some_and(|history| history.count_commits() == 0);
-        flags.lock().insert(flag_key, is_descendant);
-        Ok(is_descendant)
+        let [own_commits, base_commits] = OwnCommits::create_pair(&states, states.len() - 1);
+        let (missing, mut count) = (base_commits.find_history(&table.identities).await?, None);
+        if missing.is_some_and(|history| history.count_commits() == 0) {
+            count = own_commits.find_history(&table.identities).await?.map(|it| it.count_commits());
+        }
+        counts.lock().insert(count_key, count);
+        Ok(count)
     }
 }

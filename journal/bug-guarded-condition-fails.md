@@ -12,6 +12,7 @@ A comparison is fallible if it parses the strings of a varying operand, which al
 
 No static type describes a date in a parameter, a list or a map, so each expression records whether it may hold one. The sources are temporal functions, such columns and parameters with a type annotation.
 A statement has one plan for each set of annotated parameters.
+A function or operator that takes a property with different types in different tables is fallible too.
 
 **Tried and undone.** Taking every operand of unknown static type for a possible date made a subquery with `toLower(x.name) = $name` wait for the conditions before it,
 and a query went from 0.3 s to its time limit.

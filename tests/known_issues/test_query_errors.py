@@ -100,6 +100,34 @@ async def test_subquery_with_string_parameter_runs_before_the_other_hops(cluster
     assert positions[0] != positions[1]
 
 
+@pytest.mark.parametrize(
+    ("column_type", "value", "condition"),
+    [
+        ("STRING", "'X'", "toLower(n.value) = 'x'"),
+        ("STRING", "'x'", "size(coalesce(n['value'], '')) = 1"),
+        ("BOOLEAN", "true", "n.value"),
+        ("BOOLEAN", "false", "NOT n.value"),
+        ("INT64[]", "[7]", "7 IN n.value"),
+        ("INT64[]", "[7]", "n.value[0] = 7"),
+        ("INT64[]", "[7]", "any(element IN n.value WHERE element = 7)"),
+    ],
+)
+async def test_type_error_of_another_table_is_guarded(cluster, column_type, value, condition):
+    server = await create_directories(cluster)
+    await run_queries(
+        server,
+        f"CREATE NODE TABLE Note(id INT64 PRIMARY KEY, value {column_type})",
+        "CREATE NODE TABLE Score(id INT64 PRIMARY KEY, value INT64)",
+        "CREATE REL TABLE About(FROM Note TO File, FROM Score TO File, is_note BOOLEAN)",
+        f"MATCH (f:File {{id: 1}}) CREATE (:Note {{id: 5, value: {value}}})"
+        "-[:About {is_note: true}]->(f)<-[:About {is_note: false}]-(:Score {id: 5, value: 1})",
+    )
+    query = (
+        f"MATCH (n:Note|Score {{id: 5}})-[e]->() WHERE e.is_note AND {condition} RETURN count(*)"
+    )
+    assert (await server.require_success("POST", "/v1/query", query=query))["rows"] == [[1]]
+
+
 async def test_condition_fails_for_match_that_meets_its_guard(cluster):
     server = await create_directories(cluster)
     for condition in ("d.size / d.file_count > 1", "d.text > d.created", "d.size / $zero > 1"):

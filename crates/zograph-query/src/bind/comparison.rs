@@ -31,12 +31,26 @@ impl Binder<'_> {
         }
     }
 
-    /// Lists the scalar types of the column `name`, or of all columns, in the tables of `subject`.
-    fn list_column_types(&self, subject: &Type, name: Option<&str>) -> Vec<ScalarType> {
+    /// Returns the types of the column `name`, or of all columns, in the tables of `subject`.
+    fn iterate_column_types(
+        &self,
+        subject: &Type,
+        name: Option<&str>,
+    ) -> impl Iterator<Item = ColumnType> {
         let columns =
             self.list_possible_tables(subject).into_iter().flat_map(|table| &table.columns);
-        let matches = columns.filter(|column| name.is_none_or(|name| column.name == name));
-        let scalar_types = matches.map(|column| match column.column_type {
+        let matches = columns.filter(move |column| name.is_none_or(|name| column.name == name));
+        matches.map(|column| column.column_type)
+    }
+
+    /// Returns whether [`Self::iterate_column_types`] has different types.
+    pub(super) fn has_mixed_columns(&self, subject: &Type, name: Option<&str>) -> bool {
+        !self.iterate_column_types(subject, name).all_equal()
+    }
+
+    /// Lists the scalar types of [`Self::iterate_column_types`].
+    fn list_column_types(&self, subject: &Type, name: Option<&str>) -> Vec<ScalarType> {
+        let scalar_types = self.iterate_column_types(subject, name).map(|it| match it {
             ColumnType::Scalar(scalar) | ColumnType::List(scalar) => scalar,
         });
         scalar_types.unique().collect()

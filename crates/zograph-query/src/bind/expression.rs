@@ -40,6 +40,7 @@ impl Binder<'_> {
         };
         let bound = bound.with_encoded_values(may_hold_encoded);
         self.has_encoded_value |= bound.may_hold_encoded;
+        self.has_mixed_value |= bound.has_mixed_types;
         Ok(bound)
     }
 
@@ -166,7 +167,13 @@ impl Binder<'_> {
             }
             (subject, _) => self.infer_column_type(subject, None),
         };
-        Ok(Expression::from_operation(Operation::Index, operands, value_type, span))
+        let name = match &operands[1].kind {
+            Kind::Literal(Value::String(name)) => Some(&**name),
+            _ => None,
+        };
+        let is_mixed = self.has_mixed_columns(&operands[0].value_type, name);
+        Ok(Expression::from_operation(Operation::Index, operands, value_type, span)
+            .with_mixed_types(is_mixed))
     }
 
     fn bind_list(&mut self, elements: &[Expr], span: Span) -> Result<Expression> {
@@ -252,12 +259,10 @@ impl Binder<'_> {
                 .with_span(key.span));
         }
         let value_type = self.infer_column_type(&subject.value_type, Some(name));
-        Ok(Expression::from_operation(
-            Operation::Property(name.into()),
-            vec![subject],
-            value_type,
-            span,
-        ))
+        let is_mixed = self.has_mixed_columns(&subject.value_type, Some(name));
+        let operation = Operation::Property(name.into());
+        Ok(Expression::from_operation(operation, vec![subject], value_type, span)
+            .with_mixed_types(is_mixed))
     }
 
     fn bind_unary(

@@ -75,6 +75,8 @@ struct Binder<'a> {
     has_delete: bool,
     /// An earlier expression may hold a string-encoded value, which a variable can pass on.
     has_encoded_value: bool,
+    /// The same for a value from columns of different types.
+    has_mixed_value: bool,
 }
 
 pub(crate) fn bind_plan(
@@ -102,6 +104,7 @@ pub(crate) fn bind_plan(
         pipeline_depth: 0,
         has_delete: false,
         has_encoded_value: false,
+        has_mixed_value: false,
     };
     let mut query = binder.bind_query(query, false)?;
     let Binder { mut allocator, parameters, row_counts, read_slots, .. } = binder;
@@ -164,6 +167,7 @@ impl Binder<'_> {
         self.read_slots.push(variable.slot);
         Expression::from_slot(variable.slot, variable.value_type, span)
             .with_encoded_values(self.has_encoded_value)
+            .with_mixed_types(self.has_mixed_value)
     }
 
     fn add_operator(&mut self, operators: &mut Vec<Operator>, step: Step, span: Span) {

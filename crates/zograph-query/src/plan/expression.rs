@@ -16,6 +16,8 @@ pub(crate) struct Expression {
     pub(crate) value_type: Type,
     /// Whether the value, or one within it, may be a date, a timestamp, a duration or bytes.
     pub(crate) may_hold_encoded: bool,
+    /// Whether the value comes from columns of different types, so that a type error can affect only some rows.
+    pub(crate) has_mixed_types: bool,
     pub(crate) span: Span,
 }
 
@@ -101,8 +103,17 @@ impl Expression {
                 _ => false,
             } || value_type.get_column_class().is_some_and(|it| it != ColumnClass::String);
         let may_hold_encoded = is_source || operands.iter().any(|it| it.may_hold_encoded);
-        Self { kind, operands, value_type, may_hold_encoded: false, span }
+        let is_mixed = operands.iter().any(|it| it.has_mixed_types);
+        Self { kind, operands, value_type, may_hold_encoded: false, has_mixed_types: false, span }
             .with_encoded_values(may_hold_encoded)
+            .with_mixed_types(is_mixed)
+    }
+
+    /// With `is_possible`, records that the value's type may vary by row, unless it has a static type.
+    pub(crate) fn with_mixed_types(mut self, is_possible: bool) -> Self {
+        self.has_mixed_types |= is_possible
+            && matches!(self.value_type, Type::Any | Type::Column(_) | Type::List(_) | Type::Map);
+        self
     }
 
     /// With `is_possible`, records that the value may be string-encoded, unless its type excludes that.

@@ -138,6 +138,7 @@ fn copy_operation(expression: &Expression) -> Expression {
     let copy_type = |it: &Expression| {
         Expression::new(Kind::Literal(Value::Null), Vec::new(), it.value_type.clone(), it.span)
             .with_encoded_values(it.may_hold_encoded)
+            .with_mixed_types(it.has_mixed_types)
     };
     Expression::new(
         kind.clone(),

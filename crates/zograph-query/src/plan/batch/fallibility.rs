@@ -45,8 +45,28 @@ fn can_comparison_fail(coercion: Coercion, is_constant: impl Fn(usize) -> bool) 
     (0..2).any(|side| coercion.may_parse_strings[side] && !is_constant(side))
 }
 
+/// Returns whether `expression` may refuse the type of an operand in only some rows.
+fn can_refuse_type(expression: &Expression) -> bool {
+    use Operation::{Binary, Chain, IsNull, List, Map};
+    let operands = match &expression.kind {
+        Kind::Strict(Binary(BinaryOperator::In)) => &expression.operands[1..],
+        Kind::Strict(Binary(
+            BinaryOperator::Xor | BinaryOperator::Concat | BinaryOperator::Power,
+        )) => &expression.operands[..],
+        Kind::Strict(Operation::Call(function)) if function.name == "toString" => &[],
+        Kind::Strict(Binary(_) | Chain(_) | IsNull { .. } | List | Map(_))
+        | Kind::Coalesce
+        | Kind::Subquery(..) => &[],
+        _ => &expression.operands[..],
+    };
+    operands.iter().any(|it| it.has_mixed_types)
+}
+
 /// Ignores the operands of `expression`, except their types and whether each `is_constant`.
 fn can_operation_fail(expression: &Expression, is_constant: impl Fn(usize) -> bool) -> bool {
+    if can_refuse_type(expression) {
+        return true;
+    }
     let operands = &expression.operands;
     let has_fallible_comparison = || {
         operands.windows(2).enumerate().any(|(index, pair)| {

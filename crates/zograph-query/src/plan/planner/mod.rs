@@ -132,7 +132,7 @@ impl Planner<'_> {
     fn defer_errors(&mut self, predicate: Expression, is_early: bool) -> Expression {
         let is_join = self.pattern.nodes.len() >= 2;
         let needs_deferral = (is_join || is_early || !self.unbound.is_empty())
-            && can_expression_fail(&predicate)
+            && (can_expression_fail(&predicate) || predicate.has_mixed_types)
             || is_early && may_divide_by_zero(&predicate);
         if !needs_deferral || is_evaluated_once(&predicate) {
             return predicate;

@@ -10,6 +10,7 @@ mod int96;
 mod page_codec;
 mod page_content;
 mod pages;
+mod pandas_index;
 mod parquet_reader;
 mod parquet_writer;
 

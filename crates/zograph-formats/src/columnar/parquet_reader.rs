@@ -20,6 +20,7 @@ use super::concatenation::check_single_file;
 use super::footer::decode_footer;
 use super::int96::expose_int96;
 use super::pages::{Account, Interruption, RowGroupPages};
+use super::pandas_index::check_range_index;
 use crate::columns::Target;
 use crate::input::{Chunk, ChunkReader, RowSink};
 use crate::location::Locator;
@@ -180,6 +181,7 @@ impl ParquetReader {
         let names = fields.iter().map(|field| field.name().as_str());
         let positions =
             target.match_fields(names).map_err(|error| target.locator.reject_input(error))?;
+        check_range_index(metadata.file_metadata(), &positions, &target)?;
         // Without the option, an unmatched field is unnamed, and is read to check that it is empty.
         let is_read =
             |&index: &usize| positions[index].is_some() || !target.options.ignore_unknown_columns;

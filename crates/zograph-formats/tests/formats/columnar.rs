@@ -6,6 +6,7 @@ use arrow_array::{
 };
 use parquet::arrow::ArrowWriter;
 use parquet::data_type::{Int96, Int96Type};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
@@ -209,5 +210,24 @@ fn a_leap_second_is_refused_in_every_spelling() {
         assert_refused(read_text(format!("key\n{timestamp}\n")), &["line 2", "leap second"]);
         assert_refused(read_text(format!("{{\"key\": \"{timestamp}\"}}")), &["leap second"]);
         assert!(read_text(format!("key\n{}\n", timestamp.replace("60", "59"))).is_ok());
+    }
+}
+
+#[test]
+fn a_range_index_of_pandas_is_refused_if_it_is_an_omitted_column() {
+    let table = define_table(&[("key", "int64"), ("value", "int64"), ("line", "int64?")]);
+    let read_with_index = |name: &str| {
+        let batch = create_batch(Arc::new(Int64Array::from(vec![7, 8])));
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        let index =
+            format!(r#"{{"kind": "range", "name": {name}, "start": 5, "stop": 7, "step": 1}}"#);
+        let metadata = format!(r#"{{"index_columns": ["key", {index}]}}"#);
+        writer.append_key_value_metadata(KeyValue::new("pandas".into(), metadata));
+        writer.write(&batch).unwrap();
+        read_rows(&table, create_input(writer.into_inner().unwrap(), ReadOptions::default()))
+    };
+    assert_refused(read_with_index(r#""line""#), &["\"line\"", "RangeIndex", "index=True"]);
+    for name in ["null", r#""value""#, r#""unknown""#] {
+        assert_eq!(read_with_index(name).unwrap().len(), 2, "{name}");
     }
 }

@@ -55,14 +55,32 @@ pub struct RoundedIntegers {
     names_edge_key: bool,
 }
 
-/// Returns whether `tokens` have `_id` other than in `toString(n._id)` or before `toInteger`.
-fn uses_key_as_number(tokens: &[&[u8]]) -> bool {
+/// Returns whether `statement` may compare the `_id` of an edge with a number. That excludes
+/// `toString(e._id)` if nothing else is converted, and `_id = toInteger($name)` if `is_text(name)`.
+fn uses_edge_key_as_number(statement: &str, is_text: impl Fn(&[u8]) -> bool) -> bool {
+    let mut tokens = Vec::new();
+    visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
     let is_call = |index: usize, name: &str| {
         tokens.get(index).is_some_and(|token| token.eq_ignore_ascii_case(name.as_bytes()))
     };
-    (0..tokens.len()).filter(|&index| tokens[index] == GENERATED_KEY.as_bytes()).any(|index| {
-        !is_call(index.wrapping_sub(2), "toString") && !is_call(index + 1, "toInteger")
-    })
+    let is_key = |index: usize| {
+        tokens.get(index).is_some_and(|token| remove_quotes(token) == GENERATED_KEY.as_bytes())
+    };
+    let converts_only_keys =
+        (0..tokens.len()).all(|index| !is_call(index, "toString") || is_key(index + 2));
+    let is_exact = |index: usize| {
+        let is_text = |token: &&[u8]| remove_quotes(token) != *token || is_text(token);
+        converts_only_keys && is_call(index.wrapping_sub(2), "toString")
+            || is_call(index + 1, "toInteger") && tokens.get(index + 2).is_some_and(is_text)
+    };
+    statement.contains('[') && (0..tokens.len()).any(|index| is_key(index) && !is_exact(index))
+}
+
+fn remove_quotes(token: &[u8]) -> &[u8] {
+    match token {
+        [b'"' | b'\'', content @ .., _] => content,
+        _ => token,
+    }
 }
 
 impl RoundedIntegers {
@@ -71,20 +89,34 @@ impl RoundedIntegers {
     pub fn find_integers(json: &[u8]) -> Option<Self> {
         let (mut found, mut is_exact, mut is_statement) = (Self::default(), false, false);
         let (mut has_key_field, mut has_endpoint_field) = (false, false);
+        // The names of the fields whose value is a string of digits.
+        let (mut text_fields, mut previous_token) = (BTreeSet::new(), &[][..]);
+        let mut statements = Vec::new();
         visit_tokens(json, b"\"", |token| {
+            if let [b'"', digits @ .., b'"'] = token
+                && digits.iter().all(u8::is_ascii_digit)
+                && text_fields.len() < MAX_INTEGER_COUNT
+            {
+                text_fields.insert(remove_quotes(previous_token));
+            }
+            previous_token = token;
             has_key_field |= token == b"\"_id\"";
             has_endpoint_field |= token == b"\"from\"" || token == b"\"to\"";
             is_exact |= found.add_token(token);
             if is_statement && let Ok(statement) = serde_json::from_slice::<String>(token) {
-                let mut tokens = Vec::new();
-                visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
-                tokens.iter().for_each(|token| _ = found.add_token(token));
-                found.names_edge_key |= statement.contains('[') && uses_key_as_number(&tokens);
+                visit_tokens(statement.as_bytes(), b"\"'", |token| _ = found.add_token(token));
+                statements.push(statement);
             }
             is_statement = token == b"\"query\"";
         });
-        found.names_edge_key |= has_key_field && has_endpoint_field;
-        (!is_exact && !found.integers.is_empty()).then_some(found)
+        if is_exact || found.integers.is_empty() {
+            return None;
+        }
+        found.names_edge_key = has_key_field && has_endpoint_field
+            || statements
+                .iter()
+                .any(|it| uses_edge_key_as_number(it, |name| text_fields.contains(name)));
+        Some(found)
     }
 
     /// Returns whether `token` is a large integer that no rounding gives.

@@ -30,11 +30,17 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
     };
     let (key, edge_key) = (round_key(NODE_KEY), round_key(EDGE_KEY));
     let create_query = |pattern: &str, id: Value| json!({"query": format!("MATCH {pattern} RETURN n.line"), "parameters": {"id": id}});
+    let create_edge_query = |condition: &str| {
+        create_query(&format!("(n)-[e:Link]->() WHERE {condition}"), edge_key.into())
+    };
     let update = json!({"op": "update", "table": "Note", "key": {"_id": key}, "set": {"line": 0}});
     for (path, body) in [
         ("/v1/query", create_query("(n:Note {_id: $id})", key.into())),
         ("/v1/query", create_query(&format!("(n:Note {{_id:\n{key}}})"), Value::Null)),
         ("/v1/query", create_query("(n)-[:Link {_id: $id}]->()", edge_key.into())),
+        ("/v1/query", create_edge_query("e._id = toInteger($id)")),
+        ("/v1/query", create_edge_query("e['_id'] = $id")),
+        ("/v1/query", create_edge_query("toString(e._id) = toString($id)")),
         ("/v1/commit", json!({"mutations": [update]})),
     ] {
         for agent in ["node", "axios/1.7.2"] {

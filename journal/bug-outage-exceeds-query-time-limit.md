@@ -1,4 +1,4 @@
-# A store outage made a one-row write query `limit_exceeded`
+# A store outage made a one-row query `limit_exceeded`
 
 **Found by** a model tester of the core.
 
@@ -9,7 +9,9 @@
 **Fix.** The answer is `unavailable` if the query did no work for a quarter of its limit at a stretch, and the store has returned an error meanwhile.
 Either alone would not do: a large update must still become a job on a store that fails a few requests, or that is slow.
 That missed a store that does not answer at all, whose first error comes after 10 s. So a stall of half the limit counts without an error.
+Another model tester found the same answer to a read during a stall of 25 s, so reads follow the same rule. One that has run in batches needs an error, since its own task does no work meanwhile.
+A poll that finds nothing to do no longer counts as work.
 
-**Cost.** A write query reads the clock at each poll.
+**Cost.** A query reads the clock at each poll.
 
-**Test.** `write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit`.
+**Test.** `write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit`, `read_query_that_waits_for_a_failing_store_does_not_exceed_its_limit`.

@@ -71,8 +71,9 @@ impl<F: Future> Concurrent<'_, F> {
                 return if is_waiting { Poll::Pending } else { Poll::Ready(None) };
             };
             std::task::ready!(self.scheduler.poll_slice(context));
+            let next = std::task::ready!(input.poll_next_unpin(context));
             self.scheduler.add_work(1);
-            let Some(future) = std::task::ready!(input.poll_next_unpin(context)) else {
+            let Some(future) = next else {
                 self.input = None;
                 continue;
             };

@@ -64,12 +64,8 @@ impl Scheduler {
         limits: Limits,
         mut query: Pin<&mut impl Future<Output = Result<T>>>,
     ) -> Result<T> {
-        if limits.counts_queueing {
-            let ticket = Ticket::new(move || crate::columnar::get_read_queue(&tables));
-            return self.run_read(limits, Arc::new(ticket), query).await;
-        }
-        let start = Instant::now();
-        // The longest time without any work.
+        // The longest time without any work, since the time limit has started.
+        let mut start = Instant::now();
         let (mut progress_time, mut stall_duration) = (start, Duration::ZERO);
         let observed = poll_fn(|context| {
             stall_duration = stall_duration.max(progress_time.elapsed());
@@ -78,14 +74,28 @@ impl Scheduler {
             if self.get_total_work() > work_units {
                 progress_time = Instant::now();
             }
+            if let Some(restart) = self.find_timeout_start().filter(|it| *it != start) {
+                (start, progress_time, stall_duration) = (restart, restart, Duration::ZERO);
+            }
             poll.map(Ok)
         });
-        self.run_query(limits, observed).await.unwrap_or_else(|timeout_error| {
+        let store = tables.store().clone();
+        let result = if limits.counts_queueing {
+            let ticket = Ticket::new(move || crate::columnar::get_read_queue(&tables));
+            self.run_read(limits, Arc::new(ticket), observed).await
+        } else {
+            self.run_query(limits, observed).await
+        };
+        result.unwrap_or_else(|timeout_error| {
             let stall_duration = stall_duration.max(progress_time.elapsed());
-            // An unanswered request becomes an error only after the limit of the query.
-            let cause = match tables.store().find_error_since(start) {
+            let cause = match store.find_error_since(start) {
+                _ if limits.counts_queueing && timeout_error.get_code() == ErrorCode::Throttled => {
+                    return Err(timeout_error);
+                }
                 Some(error) if stall_duration > limits.timeout / 4 => error.to_string(),
+                // An unanswered request becomes an error only after the limit of a write.
                 _ if stall_duration > limits.timeout / 2
+                    && !self.has_used_workers.load(Relaxed)
                     && !self.has_waited_for_keys.load(Relaxed) =>
                 {
                     format!("the query waited for {} ms", stall_duration.as_millis())

@@ -43,6 +43,8 @@ pub(crate) struct Scheduler {
     /// The time from which the time limit counts, if that is not the start of the query.
     timeout_start: Mutex<Option<Instant>>,
     pub(super) has_waited_for_keys: AtomicBool,
+    /// Other threads have run batches of the query, so a time without work may have been no wait.
+    pub(super) has_used_workers: AtomicBool,
 }
 
 /// A yield that lasts until the runtime has run other tasks, however often its task is polled. The
@@ -113,6 +115,11 @@ impl Scheduler {
     pub(super) fn restart_timeout(&self, delay: Duration) {
         *self.timeout_start.lock() = Some(Instant::now() + delay);
         let _ = TICKET.try_with(|ticket| ticket.restart());
+    }
+
+    /// Returns the time of the last [`Self::restart_timeout`], including its delay.
+    pub(super) fn find_timeout_start(&self) -> Option<Instant> {
+        *self.timeout_start.lock()
     }
 
     /// Records that the query waits for a range of generated keys, which all processes contend for.

@@ -121,7 +121,16 @@ async fn waiting_server_answers_503_and_a_denied_one_fails() {
 
 #[tokio::test(start_paused = true)]
 async fn write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
-    let query = json!({"query": "MERGE (f:File {path: '1'}) SET f.size = 1"});
+    check_query_during_outage("MERGE (f:File {path: '1'}) SET f.size = 1", 6).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
+    check_query_during_outage("MATCH (f:File {path: '1'}) RETURN f.size", 25).await;
+}
+
+async fn check_query_during_outage(text: &str, duration_s: u64) {
+    let query = json!({ "query": text });
     let requests = [("/v1/transaction", json!({"statements": [query]})), ("/v1/query", query)];
     for ((path, request), is_silent) in
         requests.into_iter().flat_map(|request| [(request.clone(), false), (request, true)])
@@ -143,7 +152,7 @@ async fn write_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() 
         backend.set_failing_prefix((!is_silent).then_some("data/"));
         let held_gets = is_silent.then(|| backend.range_lock.try_write().unwrap());
         let end_outage = async {
-            sleep(Duration::from_secs(6)).await;
+            sleep(Duration::from_secs(duration_s)).await;
             drop(held_gets);
             backend.set_failing_prefix(None);
         };

@@ -7,6 +7,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 
 use async_fn_stream::{TryStreamEmitter, try_fn_stream};
@@ -347,6 +348,7 @@ impl<'a> AdaptiveRun<'a> {
 
     /// Returns false if the rows that remain must come from the plan.
     async fn run_batches(&mut self, candidate: Candidate) -> Result<bool> {
+        self.execution.state.scheduler.has_used_workers.store(true, Relaxed);
         let mut has_exact_errors = false;
         match self.try_batches(candidate, &mut has_exact_errors).await {
             Err(error) => {

@@ -170,6 +170,23 @@ def test_rows_of_a_query_are_the_expected_rows_of_a_transaction(client, typed_re
         client.run_transaction(statements)
 
 
+def test_expected_rows_keep_the_nanoseconds_that_python_lacks(client):
+    query = """WITH duration({nanoseconds: 2333333333 + $offset}) AS length
+        RETURN length, [datetime('2026-03-01T12:00:00+02:00') + length]"""
+    rows = client.query(query, {"offset": 0}, typed_results=True).rows
+    [[length, [time]]] = rows
+    assert (length, time.microsecond) == (datetime.timedelta(microseconds=2333333), 333333)
+    client.run_transaction([zograph.Statement(query, {"offset": 0}, rows)])
+    with pytest.raises(zograph.ConflictError):
+        client.run_transaction([zograph.Statement(query, {"offset": 1}, rows)])
+    # Elsewhere they are ordinary values.
+    parameters = {"length": length, "time": time}
+    echo = client.query("RETURN $length, [$time]", parameters, typed_results=True)
+    assert echo.rows == rows
+    client.execute("CREATE (:Note {id: 1, time: $time})", {"time": time})
+    assert client.query(query, {"offset": 0}, typed_results=True).to_arrow().num_rows == 1
+
+
 def test_expected_rows_that_were_just_read_are_no_conflict(client):
     difference = "datetime('2026-01-02T12:00:00Z') - datetime('2026-01-01T00:00:00Z')"
     query = f"RETURN {difference}, [{{age: {difference}}}]"

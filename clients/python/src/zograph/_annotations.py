@@ -13,10 +13,17 @@ from typing import Any
 
 import msgspec
 
-from ._json import BINARY_TYPES, convert_value, may_have_non_finite
+from ._json import (
+    BINARY_TYPES,
+    RoundedDuration,
+    RoundedTimestamp,
+    convert_value,
+    may_have_non_finite,
+)
 
 _TYPED_CLASSES = (*BINARY_TYPES, datetime.date, datetime.datetime, datetime.timedelta)
 _ANY_TIMESTAMP = datetime.datetime.fromtimestamp(0, datetime.UTC)
+_NANOSECOND_PATTERN = re.compile(r"\.\d{7}")
 _DURATION_PATTERN = re.compile(r"P(?:(-?\d+)D)?(?:T(?:(-?\d+)H)?(?:(-?\d+)M)?(?:(-?[\d.]+)S)?)?")
 
 
@@ -26,15 +33,28 @@ def _parse_duration(text: str) -> datetime.timedelta | str:
         return text
     days, hours, minutes, seconds = map(float, match.groups(default="0"))
     try:
-        return datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
+        duration = datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
     except OverflowError:
         return text
+    if not _NANOSECOND_PATTERN.search(text):
+        return duration
+    rounded = RoundedDuration(duration.days, duration.seconds, duration.microseconds)
+    rounded.exact_text = text
+    return rounded
+
+
+def _parse_timestamp(text: str) -> datetime.datetime:
+    if not _NANOSECOND_PATTERN.search(text):
+        return datetime.datetime.fromisoformat(text)
+    rounded = RoundedTimestamp.fromisoformat(text)
+    rounded.exact_text = text
+    return rounded
 
 
 _PARSERS: dict[str, Callable[[Any], Any]] = {
     "bytes": base64.b64decode,
     "date": datetime.date.fromisoformat,
-    "timestamp": datetime.datetime.fromisoformat,
+    "timestamp": _parse_timestamp,
     "duration": _parse_duration,
     "float64": float,
 }
@@ -45,7 +65,17 @@ def _keep_temporal_type(value: Any) -> Any:
     converted = convert_value(value)
     if isinstance(value, datetime.date):
         return _ANY_TIMESTAMP if isinstance(value, datetime.datetime) else datetime.date.min
-    return converted
+    return +value if isinstance(value, RoundedDuration) else converted
+
+
+def restore_exact_values(rows: Any) -> Any:
+    """Returns `rows` with each rounded time or duration of a result replaced by its exact text."""
+
+    def convert_exactly(value: Any) -> Any:
+        is_rounded = isinstance(value, RoundedDuration | RoundedTimestamp)
+        return (is_rounded and value.exact_text) or convert_value(value)
+
+    return msgspec.to_builtins(rows, enc_hook=convert_exactly, builtin_types=_TYPED_CLASSES)
 
 
 def _annotate_value(value: Any) -> Any:

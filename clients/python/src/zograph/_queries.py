@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, Unpack
 
 from . import errors
-from ._annotations import annotate_parameters, decode_annotated
+from ._annotations import annotate_parameters, decode_annotated, restore_exact_values
 from ._operations import Operations
 from ._session import Session
 from ._streams import ArrowDecoder, JsonLinesDecoder, ResultStream
@@ -56,6 +56,7 @@ def _encode_statement(statement: str | Statement) -> dict[str, Any]:
     column_types = annotate_parameters(columns)
     return {
         **statement._asdict(),
+        "expected_rows": restore_exact_values(statement.expected_rows),
         "parameter_types": annotate_parameters(statement.parameters),
         "expected_types": [column_types.get(name) for name in columns] if column_types else None,
     }

@@ -86,6 +86,11 @@ impl LoadWrite {
         });
         let digest = self.compute_digest(&[index.digest]);
         let mut result = self.submit_commit(&payload, digest).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict)
+            && self.include_earlier_preparations().await?
+        {
+            result = self.submit_commit(&payload, digest).await;
+        }
         if result.as_ref().is_err_and(Error::needs_new_plan) {
             if self.prepare_tables(&options.table_prefix, false).await?.is_none() {
                 return Ok(None);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use zograph_commit::format::WRITE_ID_TREE;
-use zograph_commit::{Error, ErrorCode, Result, Snapshot};
+use zograph_commit::format::{WRITE_ID_TREE, WriteRecord};
+use zograph_commit::{Error, ErrorCode, Result, Snapshot, compute_digest};
 use zograph_formats::scip::ScipTable;
 use zograph_graph::{
     Direction, Mutation, OWNER_INDEX_NAME, OwnerDefinition, Ownership, Precondition, Schema,
@@ -107,6 +107,7 @@ impl LoadWrite {
         let mut failure = None;
         loop {
             let snapshot = branch.get_snapshot(None).await?;
+            self.include_earlier_preparations().await?;
             let schema = Schema::read_snapshot(&snapshot).await?;
             let step = match find_preparation(&schema, prefix)? {
                 None => find_pending_cleanup(&snapshot, &schema, prefix).await?,
@@ -127,10 +128,36 @@ impl LoadWrite {
             };
             // After a conflict, another import may have just taken the step.
             match result {
-                Err(error) if error.code == ErrorCode::Conflict => failure = Some((step, error)),
+                Err(error)
+                    if matches!(error.code, ErrorCode::Conflict | ErrorCode::WriteIdReused) =>
+                {
+                    failure = Some((step, error))
+                }
                 result => result?,
             }
         }
+    }
+
+    /// Returns the write ID of the preparation that follows the load's `expected_version`, if it has one.
+    fn derive_preparation_id(&self) -> Option<String> {
+        let version = self.guards.expected_version?;
+        let digest = u128::from_be_bytes(compute_digest(self.options.get_write_id()));
+        Some(format!("zograph:prepare:{digest:032x}:{version}"))
+    }
+
+    /// Advances `expected_version` past the preparations of other requests with this write ID. Returns
+    /// whether there were any.
+    pub(super) async fn include_earlier_preparations(&mut self) -> Result<bool> {
+        let branch = self.database.get_branch(&self.options.branch)?;
+        let first_version = self.guards.expected_version;
+        while let Some(write_id) = self.derive_preparation_id()
+            && let Some(WriteRecord::Committed { version, .. }) =
+                branch.find_write(&write_id).await?
+            && self.guards.expected_version == Some(version - 1)
+        {
+            self.guards.expected_version = Some(version);
+        }
+        Ok(self.guards.expected_version != first_version)
     }
 
     /// Makes a commit that the load's `expected_version` then includes.
@@ -141,6 +168,7 @@ impl LoadWrite {
     ) -> Result<()> {
         let request = CommitRequest {
             branch: self.options.branch.clone(),
+            write_id: self.derive_preparation_id(),
             message: Some(MESSAGE.to_owned()),
             expected_version: self.guards.expected_version,
             preconditions,
@@ -242,7 +270,9 @@ impl LoadWrite {
         );
         let request = QueryRequest {
             branch: self.options.branch.clone(),
-            write_id: Some(self.database.generate_write_id()),
+            write_id: Some(
+                self.derive_preparation_id().unwrap_or_else(|| self.database.generate_write_id()),
+            ),
             message: Some(MESSAGE.to_owned()),
             expected_version: self.guards.expected_version,
             ..QueryRequest::new(&statement)

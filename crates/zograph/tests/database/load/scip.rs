@@ -177,6 +177,30 @@ async fn other_files_and_other_tables_are_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repeated_first_import_does_not_conflict_with_its_own_tables() {
+    for is_job in [false, true] {
+        let database = Cluster::new(7).open_database().await;
+        let import = |write_id: &str, exists: bool| {
+            let documents = vec![create_document("a.py", vec![create_reference("f().", 0)])];
+            let documents = if is_job { enlarge_index(documents) } else { documents };
+            let guard = json!({"table": "File", "key": {"path": "repo/a.py"}, "exists": exists});
+            database.load(LoadRequest {
+                write_id: Some(write_id.to_owned()),
+                expected_version: Some(1),
+                preconditions: vec![parse(guard)],
+                ..create_import(documents, Default::default())
+            })
+        };
+        // Like a killed import, this one ends after its commit of the tables.
+        assert_error(&import("first", true).await.unwrap_err(), ErrorCode::Conflict, &["a.py"]);
+        let error = import("other", false).await.unwrap_err();
+        assert_error(&error, ErrorCode::Conflict, &["expected_version"]);
+        assert_eq!(import("first", false).await.unwrap().version, 3);
+        assert!(import("first", false).await.unwrap().replayed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_late_import_fails_its_guard_with_and_without_a_job() {
     for is_job in [false, true] {
         let database = Cluster::new(7).open_database().await;

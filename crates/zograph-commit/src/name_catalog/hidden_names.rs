@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use xxhash_rust::xxh3::xxh3_64;
-use zograph_store::{ObjectInfo, boxed_future, decode_object, encode_object};
+use zograph_store::{ETag, ObjectInfo, boxed_future, decode_object, encode_object};
 
 use super::MAX_CONCURRENT_NAMES;
 use super::repair::ALL_ACTIVE_NAMES;
@@ -32,6 +32,8 @@ pub struct HeadComparison {
     pub hidden_names: Vec<String>,
     /// The next contents of [`CHECKED_HEADS_KEY`], if they have changed.
     fingerprints: Option<BTreeSet<u64>>,
+    /// The tag of the object that `fingerprints` replace.
+    etag: Option<ETag>,
 }
 
 enum Verdict {
@@ -55,7 +57,8 @@ impl Node {
             read_optional_object(self.store(), CHECKED_HEADS_KEY)
         )?;
         let stored_names = heads.iter().map(|(name, _)| name.to_string()).collect();
-        let mut comparison = HeadComparison { stored_names, ..HeadComparison::default() };
+        let etag = checked.as_ref().map(|object| object.etag.clone());
+        let mut comparison = HeadComparison { stored_names, etag, ..HeadComparison::default() };
         let Some(entries) = self.read_catalog(ALL_ACTIVE_NAMES).await? else {
             return Ok(comparison);
         };
@@ -112,7 +115,8 @@ impl Node {
         repairs.buffer_unordered(MAX_CONCURRENT_NAMES).try_collect::<()>().await?;
         if let Some(fingerprints) = &comparison.fingerprints {
             // A collection must also run on a store that is full.
-            _ = self.store().put_once(CHECKED_HEADS_KEY, encode_object(fingerprints)).await;
+            let (bytes, etag) = (encode_object(fingerprints), comparison.etag.as_ref());
+            _ = self.store().swap(CHECKED_HEADS_KEY, bytes, etag).await;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use zograph_commit::Result;
 use zograph_commit::format::{NameEntry, encode_row};
 use zograph_commit::maintenance::publication::read_optional_object;
-use zograph_store::{Store, decode_object, encode_object};
+use zograph_store::{ETag, Store, decode_object, encode_object};
 
 /// A hint: without it, the branches are read again.
 const INDEX_KEY: &str = "name-witnesses/deleted-files";
@@ -32,6 +32,8 @@ struct Group {
 pub(super) struct DeletedFileIndex {
     groups: Vec<Group>,
     has_changed: bool,
+    /// The tag of the stored index.
+    etag: Option<ETag>,
 }
 
 fn hash_entry(entry: &NameEntry) -> u64 {
@@ -45,6 +47,7 @@ impl DeletedFileIndex {
             return Ok(Self::default());
         }
         let object = read_optional_object(store, INDEX_KEY).await?;
+        let etag = object.as_ref().map(|object| object.etag.clone());
         let mut groups: Vec<Group> =
             object.and_then(|it| decode_object(INDEX_KEY, &it.bytes).ok()).unwrap_or_default();
         let (hashes, stored_count) =
@@ -52,7 +55,7 @@ impl DeletedFileIndex {
         groups.retain(|group| group.entry_hashes.iter().all(|hash| hashes.contains(hash)));
         let indexed = BTreeSet::from_iter(groups.iter().flat_map(|it| &it.entry_hashes).copied());
         entries.retain(|entry| !indexed.contains(&hash_entry(entry)));
-        Ok(Self { has_changed: groups.len() < stored_count, groups })
+        Ok(Self { has_changed: groups.len() < stored_count, groups, etag })
     }
 
     pub(super) fn add_entry(&mut self, entry: &NameEntry, file_nonces: BTreeSet<u64>) {
@@ -68,7 +71,7 @@ impl DeletedFileIndex {
         let name_count: usize = self.groups.iter().map(|group| group.entry_hashes.len()).sum();
         if self.has_changed && name_count >= MIN_STORED_NAME_COUNT {
             // A collection must also run on a store that is full.
-            _ = store.put_once(INDEX_KEY, encode_object(&self.groups)).await;
+            _ = store.swap(INDEX_KEY, encode_object(&self.groups), self.etag.as_ref()).await;
         }
     }
 

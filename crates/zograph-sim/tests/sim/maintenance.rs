@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use zograph::branches::OnConflict;
+use zograph::branches::{CreateBranchRequest, DeleteBranchRequest, OnConflict};
 use zograph::load::LoadMode;
 use zograph::maintenance::{CollectRequest, CompactRequest};
 use zograph::{Database, ErrorCode, MAIN_BRANCH, Result};
@@ -193,4 +193,28 @@ fn a_writer_whose_job_times_out_during_a_collection_commits_whole_or_is_refused(
 #[test]
 fn a_writer_whose_inputs_are_collected_commits_whole_or_is_refused() {
     pause_writer(is_file_read, 6, 1);
+}
+
+/// The audit of the store refuses an unconditional put that changes an object.
+#[test]
+fn collections_replace_their_hints_of_deleted_names_by_swaps() {
+    run_scenario(1, create_options(1), |session| async move {
+        let server = session.cluster.get_server(0);
+        for indexes in [0..8, 8..10] {
+            let delete_forks = server.call(|database| async move {
+                for branch in indexes.map(|index| format!("agent-{index}")) {
+                    let request = CreateBranchRequest { branch: branch.clone(), ..<_>::default() };
+                    database.create_branch(request).await?;
+                    database
+                        .delete_branch(DeleteBranchRequest { branch, ..<_>::default() })
+                        .await?;
+                }
+                Ok::<_, zograph::Error>(())
+            });
+            delete_forks.await.unwrap().unwrap();
+            sleep(Duration::from_secs(60)).await;
+            replace_files(&session, &server).await;
+            assert!(session.cluster.store.list_keys().contains("name-witnesses/checked-heads"));
+        }
+    });
 }

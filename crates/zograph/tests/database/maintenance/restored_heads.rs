@@ -165,6 +165,15 @@ async fn collections_and_backups_keep_the_files_of_a_fork_whose_pin_a_restore_ha
     }
 }
 
+/// A known issue: only a pin keeps a merge base, and no collection creates one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "cannot read the merge base")]
+async fn a_fork_whose_pin_a_restore_has_lost_keeps_its_merge_base() {
+    let cluster = lose_pin_of_fork("main", false).await;
+    replace_and_collect_files(&cluster, "main", json!({"all_branches": true})).await;
+    cluster.start_process().merge("work", "main", "fail").await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_deleted_fork_whose_pin_a_restore_has_lost_stays_readable_within_its_retention() {
     let cluster = lose_pin_of_fork("main", true).await;

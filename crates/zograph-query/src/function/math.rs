@@ -72,8 +72,9 @@ fn round_number(arguments: &[Value]) -> Result<Value> {
         }));
     }
     // Shifting the decimal text, unlike multiplying, keeps 1.005 a tie.
-    let scaled =
-        format!("{number}e{precision}").parse::<f64>().ok().filter(|scaled| scaled.is_finite());
+    let scaled = format!("{number}e{precision}").parse::<f64>().ok();
+    // A larger float has no fraction, and may have lost digits of `number`.
+    let scaled = scaled.filter(|scaled| scaled.abs() < (1_u64 << 52) as f64);
     let rounded = scaled.and_then(|scaled| format!("{}e-{precision}", scaled.round()).parse().ok());
     Ok(Value::Float(rounded.unwrap_or(number)))
 }

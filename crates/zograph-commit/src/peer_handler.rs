@@ -31,9 +31,7 @@ pub(crate) async fn handle_request(
                 PeerRequest::Appoint { .. }
                 | PeerRequest::ClaimRole { .. }
                 | PeerRequest::CheckFiles
-                | PeerRequest::CheckStore { .. } => {
-                    Box::pin(open_branch(branch, database_id)).await
-                }
+                | PeerRequest::CheckStore(_) => Box::pin(open_branch(branch, database_id)).await,
                 _ => find_branch(&branch).filter(has_database),
             };
             match branch {
@@ -78,8 +76,8 @@ async fn answer_request(
             let stored = branch.0.heads.get_known_head()?;
             PeerResponse::Head(stored.map(|stored| (stored.bytes.clone(), stored.etag.clone())))
         }
-        PeerRequest::CheckStore { sequence } => PeerResponse::StoreSequence(
-            Box::pin(branch.0.peers.check_own_store(epoch, sequence, true)).await?,
+        PeerRequest::CheckStore(publication) => PeerResponse::StoreSequence(
+            Box::pin(branch.0.peers.check_publication(epoch, publication, true)).await?,
         ),
         PeerRequest::CheckFiles => {
             let sequence = Box::pin(branch.0.peers.check_own_store(epoch, 0, true)).await?;
@@ -123,7 +121,7 @@ async fn answer_as_committer(
                     generation: committer.get_generation(),
                     credit,
                     times,
-                    sequence: committer.get_required_sequence(),
+                    publication: committer.get_publication(),
                     witness: committer.record_sender(address),
                     successors: router.list_successors(),
                 },
@@ -186,7 +184,7 @@ async fn answer_as_committer(
         PeerRequest::ReadSuccessors => PeerResponse::Successors(router.list_successors()),
         PeerRequest::Appoint { .. }
         | PeerRequest::ClaimRole { .. }
-        | PeerRequest::CheckStore { .. }
+        | PeerRequest::CheckStore(_)
         | PeerRequest::CheckFiles
         | PeerRequest::AwaitRoleChange => PeerResponse::Failed,
     })

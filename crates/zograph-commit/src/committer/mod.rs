@@ -24,7 +24,6 @@ mod publisher;
 mod quiet;
 mod recent_batches;
 mod reservations;
-mod resumption;
 mod routes;
 mod scheduler;
 mod sequencer;
@@ -53,6 +52,7 @@ use crate::heads::HeadTracker;
 use crate::log::View;
 use crate::observable::Observable;
 use crate::operations::{Attempt, Request};
+use crate::peer::Publication;
 use crate::{Counter, Error, ErrorCode, PublishOptions, Receipt, Result, Snapshot};
 use admission::{Admission, Answer, AttemptTable, WriteKey, compute_write_key};
 use attempt_timer::AttemptTimer;
@@ -63,7 +63,6 @@ use publisher::EndReason;
 use quiet::QuietState;
 use recent_batches::RecentBatches;
 use reservations::Ticket;
-use resumption::ResumptionTracker;
 use routes::RouteMonitor;
 use scheduler::{COLD_COUNT_PER_THREAD, EvaluationQueue};
 use sequencer::{Input, Inputs, MAX_QUEUED_INPUTS};
@@ -111,7 +110,8 @@ pub(crate) struct Committer {
     unlogged_replies: Mutex<Vec<(u64, ShortReply)>>,
     pub(crate) recent_batches: Mutex<RecentBatches>,
     routes: Mutex<RouteMonitor>,
-    resumptions: ResumptionTracker,
+    /// The last head of this epoch that has published records, or else its first.
+    publication: Mutex<Publication>,
     /// The addresses of the last two processes that have submitted a request, the latest first.
     recent_senders: Mutex<[Option<String>; 2]>,
     unmerged_run_count: AtomicUsize,
@@ -174,7 +174,7 @@ impl Committer {
             unlogged_replies: Mutex::default(),
             recent_batches: Mutex::new(RecentBatches::new(context.tables.memory())),
             routes: Mutex::new(RouteMonitor::new(stored.head.has_replies())),
-            resumptions: ResumptionTracker::new(stored.head.sequence, !is_sparse),
+            publication: Mutex::new(Publication::from_head(&stored.head)),
             recent_senders: Mutex::default(),
             unmerged_run_count: AtomicUsize::new(0),
             has_merge_failed: AtomicBool::new(false),
@@ -235,9 +235,9 @@ impl Committer {
         previous.clone()
     }
 
-    /// The sequence that a sender must find in its own store before it passes a reply on.
-    pub(crate) fn get_required_sequence(&self) -> u64 {
-        self.resumptions.get_sequence()
+    /// What a sender must find in its own store before it passes a reply on.
+    pub(crate) fn get_publication(&self) -> Publication {
+        *self.publication.lock()
     }
 
     pub(crate) fn get_generation(&self) -> u64 {

@@ -22,6 +22,7 @@ use crate::Counter;
 use crate::format::{Head, Role, StoredHead};
 use crate::identity::MIN_COPY_TIME;
 use crate::log::Published;
+use crate::peer::Publication;
 
 /// While requests are pending the head advances this often, so that their senders can tell a slow
 /// request from a failed committer.
@@ -262,7 +263,9 @@ impl Publisher {
         // A restore between an intent's put and its swap deletes the intent, and can put back the
         // head that the swap replaces, with the same ETag.
         self.pipeline.repair_confirmed_intents(&stored.head, MIN_COPY_TIME);
-        self.committer.resumptions.record_head(&previous.head, &stored.head);
+        if stored.head.state.position > previous.head.state.position {
+            *self.committer.publication.lock() = Publication::from_head(&stored.head);
+        }
         if let Some(start) = self.swaps.get_round_start() {
             self.committer.heads.guard.record_confirmation(previous.head.sequence, start);
             self.committer.heads.guard.record_confirmation(stored.head.sequence, start);

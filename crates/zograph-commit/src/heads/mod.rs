@@ -40,8 +40,8 @@ pub(crate) struct HeadTracker {
     pub(crate) guard: Arc<HeadGuard>,
     /// `None` before the first head, and again once the guard has found damage.
     latest: Observable<Option<Arc<StoredHead>>>,
-    /// The epoch and sequence of the newest head that a get has returned, rather than a peer.
-    fetched: Observable<(Epoch, u64)>,
+    /// The epoch, sequence and position of the newest head that a get has returned, rather than a peer.
+    fetched: Observable<(Epoch, u64, u64)>,
     /// Whether the store has refused the last get of the head with a permanent error.
     is_denied: AtomicBool,
     store_reads: Coalescer,
@@ -106,13 +106,9 @@ impl HeadTracker {
         drop(self.fetched.wait_for(|fetched| fetched.0 == epoch && fetched.1 >= sequence).await);
     }
 
-    /// Reads the head in the background, unless a get has returned one of `epoch`.
-    pub(crate) fn prefetch_epoch(self: &Arc<Self>, epoch: Epoch) {
-        if self.fetched.borrow().0 != epoch {
-            let heads = self.clone();
-            let read = async move { drop(heads.poll_head(POLL_INTERVAL / 4).await) };
-            self.scope.runtime().spawn(read).detach();
-        }
+    /// The position of the newest head that a get has returned.
+    pub(crate) fn get_fetched_position(&self) -> u64 {
+        self.fetched.borrow().2
     }
 
     /// The time between the reads that look for the effect of a swap which was sent `elapsed` ago.
@@ -297,12 +293,13 @@ impl HeadTracker {
         self.refresh_etag(&object.bytes, &object.etag);
         let stored = self.decode_head(object.bytes, object.etag)?;
         let (epoch, sequence) = (stored.head.epoch, stored.head.sequence);
+        let position = stored.head.state.position;
         self.guard.record_confirmation(sequence, start);
         self.observe_head(stored, min_sequence)?;
         self.fetched.send_if_modified(|fetched| {
             let is_newer = sequence > fetched.1;
             if is_newer {
-                *fetched = (epoch, sequence);
+                *fetched = (epoch, sequence, position);
             }
             is_newer
         });

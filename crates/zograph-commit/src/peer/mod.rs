@@ -13,6 +13,7 @@ use zograph_store::ETag;
 
 pub(crate) use client::PeerClient;
 pub(crate) use link::{DecayingPeak, Link};
+pub(crate) use store_check::Publication;
 
 use crate::DatabaseId;
 use crate::flow::{Credit, Demand, SenderId, SizeClass};
@@ -97,17 +98,15 @@ pub(crate) enum PeerRequest {
         etag: ETag,
     },
     ReadSuccessors,
-    /// Asks a witness for the sequence of the head in its store, which must continue the head with the
-    /// envelope's epoch and `sequence`, unless that is 0.
-    CheckStore {
-        sequence: u64,
-    },
+    /// Asks a witness for the sequence of the head in its store, which must continue this publication of
+    /// the envelope's epoch.
+    CheckStore(Publication),
     /// Asks the committer for a fork point at the published `min_position`, or after it.
     CreateForkPoint {
         min_position: u64,
         keys: Vec<RowKey>,
     },
-    /// Like `CheckStore` with the sequence 0, but fails unless the peer can read the branch's files too.
+    /// Like `CheckStore` with the default publication, but fails unless the peer can read the branch's files too.
     CheckFiles,
 }
 
@@ -119,8 +118,8 @@ pub(crate) enum PeerResponse {
         /// For the class of the request.
         credit: Credit,
         times: zograph_store::CommitterTimes,
-        /// The sequence of the head that the sender must find in its own store.
-        sequence: u64,
+        /// What the sender must find in its own store.
+        publication: Publication,
         /// A recent sender other than this one.
         witness: Option<String>,
         successors: Vec<String>,

@@ -2,15 +2,16 @@
 //!
 //! A copy can equal the original in every byte, so only a read by a second process tells them apart:
 //! by this one, or by another that stands in for it, a *witness*.
-//! See `journal/bug-redirected-committer.md`.
+//! See `journal/bug-unchecked-moved-endpoint.md`.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{PeerClient, PeerRequest, PeerResponse};
@@ -25,6 +26,9 @@ const PEER_HEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// The gets of one head that all members together make for their checks. S3 allows 5,500.
 const MAX_CHECKS_PER_S: u32 = 3000;
 
+/// A process that has made fewer checks than its share may start this many more without spacing.
+const MAX_CHECK_BURST: u32 = 3;
+
 /// The same for the checks of reads. Beyond it, senders share the gets of one witness.
 const MAX_READ_CHECKS_PER_S: u32 = 50;
 
@@ -38,9 +42,27 @@ const DENIED_CALL_INTERVAL: Duration = Duration::from_millis(20);
 /// Few processes are witnesses, so their gets may be closer than those of all members.
 const MAX_WITNESS_SPACING: Duration = Duration::from_millis(20);
 
+/// A head that a committer has written. Its hedged swaps have one sequence and different positions, and
+/// a store and its copy can each have applied another. The default value requires nothing of a store.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Publication {
+    sequence: u64,
+    position: u64,
+}
+
+impl Publication {
+    pub(crate) fn from_head(head: &Head) -> Self {
+        Self { sequence: head.sequence, position: head.state.position }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct StoreCheck {
     reads: Coalescer,
+    /// When the last of `reads` would end if each took its spacing.
+    credit_end: Mutex<Option<Instant>>,
+    /// The highest sequence for which a reply has started a check.
+    checked_sequence: AtomicU64,
     /// When the first check since the store's last answer began.
     unanswered_since: Mutex<Option<Instant>>,
     /// From when the next read is checked in this process's store.
@@ -68,8 +90,15 @@ impl PeerClient {
 
     async fn read_spaced_head(&self, spacing: Duration) -> Result<Option<Arc<StoredHead>>> {
         let heads = self.heads.clone();
-        let read = async move || heads.read_head().await.map(drop);
-        self.store_check.reads.refresh(self.scope.runtime(), spacing, read).await?;
+        let (credit_end, now) = (&self.store_check.credit_end, Instant::now());
+        let has_credit = credit_end.lock().is_none_or(|it| it <= now + spacing * MAX_CHECK_BURST);
+        let read = || {
+            let mut credit_end = credit_end.lock();
+            *credit_end = Some(credit_end.map_or(now, |it| it.max(now)) + spacing);
+            async move { heads.read_head().await.map(drop) }
+        };
+        let min_spacing = if has_credit { Duration::ZERO } else { spacing };
+        self.store_check.reads.refresh(self.scope.runtime(), min_spacing, read).await?;
         self.heads.get_known_head()
     }
 
@@ -96,25 +125,61 @@ impl PeerClient {
         Ok(result?.map_or(0, |stored| stored.head.sequence))
     }
 
-    /// Returns once a second store has the head with `sequence`, on which a reply of the committer of
+    /// Like [`check_own_store`](Self::check_own_store), for the position of `publication` too.
+    pub(crate) async fn check_publication(
+        &self,
+        epoch: Epoch,
+        publication: Publication,
+        is_witness: bool,
+    ) -> Result<u64> {
+        let sequence = self.check_own_store(epoch, publication.sequence, is_witness).await?;
+        self.check_position(epoch, publication.position).map(|()| sequence)
+    }
+
+    /// Fails with `Damaged` if the last head from this process's store lacks the record at `position`,
+    /// which the committer of `epoch` has published.
+    fn check_position(&self, epoch: Epoch, position: u64) -> Result<()> {
+        let is_replaced = self.heads.get_latest().is_some_and(|stored| {
+            let intents = &stored.head.intents;
+            position > intents.get_previous_position()
+                && (intents.list_references().find(|intent| intent.last_position >= position))
+                    .is_some_and(|intent| intent.epoch.sequence > epoch.sequence)
+        });
+        if is_replaced || self.heads.get_fetched_position() < position {
+            self.heads.record_damage(&format!(
+                "it lacks position {position}, which the committer has written to its store"
+            ));
+        }
+        self.check_common_store()
+    }
+
+    /// Returns once a second store has `publication`, on which a reply of the committer of
     /// `head` rests. Fails only with `Damaged`: a check without an answer is no pass.
     pub(crate) async fn confirm_reply(
         &self,
         head: &Head,
-        sequence: u64,
+        publication: Publication,
         witness: Option<String>,
     ) -> Result<()> {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
+        let sequence = publication.sequence;
         let list_witnesses = || witness.into_iter().chain(self.list_witnesses(address)).collect();
         self.heads.guard.record_reported_sequence(sequence);
         self.store_check.confirmations.lock().pending_since.get_or_insert_with(Instant::now);
+        let check = async {
+            // The replies of one swap arrive together, and share the get of the first.
+            if self.store_check.checked_sequence.fetch_max(sequence, Relaxed) >= sequence {
+                sleep(self.get_peer_read_timeout()).await;
+            }
+            self.check_second_store(Some(head), publication, list_witnesses).await
+        };
         tokio::select! {
             biased;
             () = self.heads.wait_for_fetched_head(head.epoch, sequence) => {
                 *self.store_check.unanswered_since.lock() = None;
-                self.check_common_store()?
+                self.check_position(head.epoch, publication.position)?
             }
-            result = self.check_second_store(Some(head), sequence, list_witnesses) => {
+            result = check => {
                 result?;
             }
         }
@@ -150,10 +215,17 @@ impl PeerClient {
         }
         let read_start = Instant::now();
         if !self.heads.is_denied() {
-            self.check_second_store(Some(head), 0, || self.list_witnesses(address)).await?;
+            self.check_second_store(Some(head), Publication::default(), || {
+                self.list_witnesses(address)
+            })
+            .await?;
         } else if let Err(error) = self.read_own_head().await {
-            let calls =
-                self.ask_witnesses(self.list_witnesses(address), head, 0, DENIED_CALL_INTERVAL);
+            let calls = self.ask_witnesses(
+                self.list_witnesses(address),
+                head,
+                Publication::default(),
+                DENIED_CALL_INTERVAL,
+            );
             if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
                 *last_denial = Some((read_start, error.clone()));
                 return Err(error);
@@ -185,19 +257,20 @@ impl PeerClient {
         if let Some(head) = head.filter(|_| prefers_witness)
             && let Some(witness) = self.list_witnesses(address).into_iter().next()
         {
-            match timeout(self.get_peer_read_timeout(), self.ask_witness(&witness, head, 0)).await {
+            let call = self.ask_witness(&witness, head, Publication::default());
+            match timeout(self.get_peer_read_timeout(), call).await {
                 Ok(Some(sequence)) => return Ok(sequence),
                 _ => *check.witness_failed_at.lock() = Some(Instant::now()),
             }
         }
-        self.check_second_store(head, 0, || self.list_witnesses(address)).await
+        self.check_second_store(head, Publication::default(), || self.list_witnesses(address)).await
     }
 
-    /// Repeats [`check_own_store`](Self::check_own_store) until it has a result, here or on a witness.
+    /// Repeats [`check_publication`](Self::check_publication) until it has a result, here or on a witness.
     async fn check_second_store(
         &self,
         head: Option<&Head>,
-        sequence: u64,
+        publication: Publication,
         list_witnesses: impl FnOnce() -> Vec<String>,
     ) -> Result<u64> {
         let unanswered_since = &self.store_check.unanswered_since;
@@ -205,7 +278,7 @@ impl PeerClient {
         let check_locally = async {
             loop {
                 let epoch = head.map_or_else(Epoch::default, |head| head.epoch);
-                if let Ok(own_sequence) = self.check_own_store(epoch, sequence, false).await {
+                if let Ok(own_sequence) = self.check_publication(epoch, publication, false).await {
                     *unanswered_since.lock() = None;
                     return Ok(own_sequence);
                 }
@@ -216,7 +289,7 @@ impl PeerClient {
         let check_remotely = async {
             sleep_until((start + WITNESS_DELAY).max(Instant::now() + self.get_peer_read_timeout()))
                 .await;
-            self.ask_witnesses(list_witnesses(), head?, sequence, self.get_peer_read_timeout())
+            self.ask_witnesses(list_witnesses(), head?, publication, self.get_peer_read_timeout())
                 .await
         };
         tokio::select! {
@@ -246,22 +319,27 @@ impl PeerClient {
         &self,
         witnesses: Vec<String>,
         head: &Head,
-        sequence: u64,
+        publication: Publication,
         delay: Duration,
     ) -> Option<u64> {
         let calls = witnesses.into_iter().zip(0..).map(|(witness, index)| async move {
             sleep(delay * index).await;
-            self.ask_witness(&witness, head, sequence).await
+            self.ask_witness(&witness, head, publication).await
         });
         FuturesUnordered::from_iter(calls).filter_map(std::future::ready).next().await
     }
 
-    async fn ask_witness(&self, address: &str, head: &Head, sequence: u64) -> Option<u64> {
+    async fn ask_witness(
+        &self,
+        address: &str,
+        head: &Head,
+        publication: Publication,
+    ) -> Option<u64> {
         let call = self.call_peer(
             address,
-            if sequence == 0 { Lane::ReadServices } else { Lane::Commits },
+            if publication.sequence == 0 { Lane::ReadServices } else { Lane::Commits },
             head,
-            PeerRequest::CheckStore { sequence },
+            PeerRequest::CheckStore(publication),
         );
         match Box::pin(call).await {
             Ok(PeerResponse::StoreSequence(sequence)) => Some(sequence),

@@ -18,7 +18,7 @@ use crate::format::Reply;
 use crate::format::StoredHead;
 use crate::observable::Observable;
 use crate::operations::Attempt;
-use crate::peer::{PeerRequest, PeerResponse};
+use crate::peer::{PeerRequest, PeerResponse, Publication};
 
 /// A connection loses no message silently, so this only covers a faulty transport or proxy.
 const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
@@ -80,18 +80,14 @@ impl Router {
             }
             Box::pin(delivery.run_fallback()).await
         };
-        if !stored.head.is_quiet && self.peers.has_remote_committer(&stored.head) {
-            // On a busy branch, no reply then waits for a get.
-            self.heads.prefetch_epoch(stored.head.epoch);
-        }
-        let (reply, sequence, witness) = tokio::select! {
+        let (reply, publication, witness) = tokio::select! {
             biased;
             response = delivery.send_to_peer() => response,
             reply = fallback => return reply,
         };
         if matches!(reply, Reply::Decided(_))
             && let Err(damage) =
-                Box::pin(self.peers.confirm_reply(&stored.head, sequence, witness)).await
+                Box::pin(self.peers.confirm_reply(&stored.head, publication, witness)).await
         {
             // After damage, the router reports any error as an unknown outcome.
             return Reply::Decided(Err(damage));
@@ -147,14 +143,14 @@ impl Delivery<'_> {
         latest.is_some_and(|stored| !stored.head.is_held_by(self.attempt.epoch))
     }
 
-    /// Returns the reply, the sequence that confirms it if it is decided, and a witness.
-    async fn send_to_peer(&self) -> (Reply, u64, Option<String>) {
+    /// Returns the reply, the publication that confirms it if it is decided, and a witness.
+    async fn send_to_peer(&self) -> (Reply, Publication, Option<String>) {
         let (router, head) = (self.router, &self.stored.head);
         let permit = tokio::select! {
             biased;
             permit = self.acquire_permit() => match permit {
                 Ok(permit) => permit,
-                Err(error) => return (Reply::Declined(error), 0, None),
+                Err(error) => return (Reply::Declined(error), Publication::default(), None),
             },
             () = router.heads.wait_for_epoch_end(head.epoch) => {
                 // The fallback returns, after it has looked for a reply that came through the store.
@@ -173,7 +169,7 @@ impl Delivery<'_> {
                     reply,
                     credit,
                     times,
-                    sequence,
+                    publication,
                     witness,
                     successors,
                     ..
@@ -186,7 +182,7 @@ impl Delivery<'_> {
                     );
                     drop(permit);
                     router.subscribe_to_successors(head, &successors);
-                    return (reply, sequence, witness);
+                    return (reply, publication, witness);
                 }
                 Ok(None) => return pending().await,
                 Ok(Some(_)) => {

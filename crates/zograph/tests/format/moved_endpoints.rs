@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use zograph::{Database, ErrorCode, RoutedRead, TablesRequest};
 
 use crate::identity::{IDLE_DELAY, create_database, insert_row, scan_names};
-use crate::process::SharedStore;
+use crate::process::{SharedStore, format_head_key};
 use crate::restores::connect_processes;
 use crate::workload::Objects;
 
@@ -46,9 +46,22 @@ async fn a_commit_in_a_copy_is_not_acknowledged_whatever_the_latency_of_the_stor
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a commit in the copy is acknowledged")]
 async fn a_commit_in_a_copy_that_follows_a_busy_head_is_not_acknowledged() {
     check_commit_in_copy(Duration::ZERO, Duration::ZERO).await;
+}
+
+/// The original has applied another swap of the committer's round, without the commit.
+#[tokio::test(start_paused = true)]
+async fn a_commit_in_a_copy_is_not_acknowledged_if_the_original_has_a_head_with_its_sequence() {
+    let (original, committer, sender) = move_committer_to_copy(Duration::ZERO).await;
+    let stored = committer.node().get_branch("main").unwrap().read_head().await.unwrap().unwrap();
+    let (mut head, mut objects) = (stored.head.clone(), original.copy_objects());
+    head.sequence += 1;
+    objects.insert(format_head_key("main"), head.encode());
+    original.replace_objects(&objects).await;
+    let error = insert_row(&sender, "main", "sent").await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
+    assert!(error.message.contains("lacks position"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

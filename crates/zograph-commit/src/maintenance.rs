@@ -11,6 +11,7 @@ use bytes::Bytes;
 use zograph_store::{ETag, Store, StoreError, boxed_future};
 use zograph_table::{FileId, Run};
 
+use crate::context::MAX_PUBLICATION_DELAY_MS;
 pub use crate::context::REQUEST_TIMEOUT;
 pub use crate::finalization::Finalization;
 pub use crate::format::legacy::{encode_void_marker, needs_upgrade};
@@ -115,8 +116,6 @@ impl Branch {
     /// Returns the store's time at the publication of the last commit, which a slow store delays beyond
     /// the commit's own time. If the head does not record it, the time of the last swap stands for it.
     pub async fn read_publication_time_ms(&self) -> Result<u64> {
-        /// Every request for a commit has timed out, and its epoch has ended, long before this.
-        const MAX_PUBLICATION_DELAY_MS: u64 = 120_000;
         let stored = self.read_head().await?.ok_or_else(|| self.create_not_found_error())?;
         let (state, (version, time_ms)) = (&stored.head.state, stored.head.publication);
         let time_ms = match version == state.version {

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use zograph_store::{StoreError, boxed_future};
 
+use crate::context::MAX_PUBLICATION_DELAY_MS;
 use crate::format::{Bounds, Head, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
 use crate::name_catalog::NameSelection;
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
@@ -22,6 +23,9 @@ pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// An expiry sends no heartbeats, because it only lasts for one read of the retention.
 const EXPIRY_TIMEOUT_MS: u64 = 30_000;
+
+/// A commit that has yet to arrive can get a time that is this far in the past.
+const COMMIT_TIME_LAG_MS: u64 = 1000;
 
 const MAX_CONCURRENT_HEADS: usize = 256;
 
@@ -59,9 +63,26 @@ impl Branch {
         self.read_system_trees(|snapshot| async move { snapshot.read_retention().await }).await
     }
 
+    /// Waits until every commit with a time of at most `time_ms` is published or can never be. A commit
+    /// gets its time before its publication, which a slow store or a failed committer delays. A process
+    /// without a route to the committer does not wait, because it would have to write to the store.
+    async fn wait_for_earlier_commits(&self, time_ms: u64) -> Result<()> {
+        let age_ms = self.store().estimate_max_clock_ms().saturating_sub(time_ms);
+        if (COMMIT_TIME_LAG_MS..MAX_PUBLICATION_DELAY_MS).contains(&age_ms)
+            && let Some(stored) = self.read_head().await?
+            && stored.head.state.time_ms <= time_ms
+            && (self.0.peers.has_route(&stored.head)
+                || self.0.router.role.get_committer().is_some())
+        {
+            self.replace_silent_committer().await?;
+        }
+        Ok(())
+    }
+
     /// Returns the latest version whose commit time is at most `time_ms`.
     #[boxed_future]
     pub async fn find_version_at(&self, time_ms: u64) -> Result<u64> {
+        self.wait_for_earlier_commits(time_ms).await?;
         let search = |snapshot: Snapshot| async move {
             // Commit times never decrease. The answer is in `low..=high`.
             let (mut low, mut high) = (0, snapshot.version());

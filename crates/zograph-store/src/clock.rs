@@ -32,6 +32,10 @@ impl Estimate {
     fn extrapolate_us(self, now: Instant) -> u64 {
         self.store_us + (now - self.updated_at).as_micros() as u64
     }
+
+    fn exceeds_max_extrapolation(self, now: Instant) -> bool {
+        self.extrapolate_us(now) / 1000 > self.reported_ms + RESOLUTION_MS + MAX_EXTRAPOLATION_MS
+    }
 }
 
 /// A time of the store, truncated to a second, which it had at some moment of a request.
@@ -79,8 +83,8 @@ struct State {
     response: Option<Sample>,
     /// What to add to a `Date` to get a modification time.
     response_offset_ms: i64,
-    /// The latest start of a request that has reported a time.
-    request_start: Option<Instant>,
+    /// Of the samples in `estimate`, the one whose request began last.
+    newest: Option<Sample>,
     /// Whether `response` contradicts `modification`, so that `Date` or the monotonic clock is wrong.
     is_contradicted: bool,
 }
@@ -90,7 +94,7 @@ impl State {
     /// step back. It is replaced when it is behind the sample or provably ahead.
     fn record_sample(&mut self, sample: Sample) {
         let Sample { store_ms, start, end: now } = sample;
-        self.request_start = self.request_start.max(Some(start));
+        self.newest = self.newest.filter(|newest| newest.start > start).or(Some(sample));
         let mut estimate = Estimate {
             store_us: store_ms.saturating_mul(1000),
             updated_at: now,
@@ -127,7 +131,6 @@ impl StoreClock {
     pub fn record_response_time(&self, response_ms: u64, request_start: Instant) {
         let mut state = self.0.lock();
         state.response = Some(Sample::new(response_ms, request_start));
-        state.request_start = state.request_start.max(Some(request_start));
         let store_ms = response_ms.saturating_add_signed(state.response_offset_ms);
         let sample = Sample::new(store_ms, request_start);
         state.is_contradicted = state.modification.is_some_and(|modification| {
@@ -178,17 +181,21 @@ impl StoreClock {
         self.0.lock().is_contradicted
     }
 
-    /// Whether the last response is so old that a commit would get its time instead of the present one.
-    /// A late response reports an old time, so its request must not have begun long before `arrival`,
-    /// the time since which the commit has been waiting.
+    /// Whether a commit that has been waiting since `arrival` needs another response. It does if the
+    /// estimate is too inexact for its time, unless the store has just answered a request that began
+    /// after `arrival`: on a slow store, no response is more exact than that.
     pub(crate) fn is_stale(&self, arrival: Instant) -> bool {
-        let max_age = Duration::from_millis(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
-        let is_old = |sample: Sample| sample.end.elapsed() > max_age;
-        let state = self.0.lock();
-        let Some(response) = state.response else { return false };
-        // Only probes report the time once a gateway stops sending `Date`.
-        is_old(response) && state.modification.is_none_or(is_old)
-            || state.request_start.is_some_and(|start| start + max_age < arrival)
+        let (state, now) = (self.0.lock(), Instant::now());
+        let (Some(estimate), Some(newest), Some(_)) =
+            (state.estimate, state.newest, state.response)
+        else {
+            return false;
+        };
+        let max_lag = Duration::from_millis(RESOLUTION_MS + MAX_EXTRAPOLATION_MS);
+        let is_inexact = estimate.exceeds_max_extrapolation(now)
+            || Duration::from_micros(estimate.max_lag_us).max(now - newest.start) > max_lag;
+        let is_recent = now - newest.end <= Duration::from_millis(MAX_EXTRAPOLATION_MS);
+        is_inexact && !(is_recent && newest.start >= arrival)
     }
 
     /// Returns once the clock is not [stale](Self::is_stale).
@@ -218,7 +225,7 @@ impl StoreClock {
         let time_ms = estimate.extrapolate_us(now) / 1000;
         let is_doubtful = state.is_contradicted
             || estimate.reported_ms < estimate.distrusted_until_ms
-            || time_ms > estimate.reported_ms + RESOLUTION_MS + MAX_EXTRAPOLATION_MS;
+            || estimate.exceeds_max_extrapolation(now);
         Some(if is_doubtful && state.response.is_some() { estimate.reported_ms } else { time_ms })
     }
 }

@@ -38,6 +38,9 @@ use crate::{
 /// Leaves the HTTP layer time to answer within 25 s.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(22);
 
+/// Every request for a commit has timed out, and its epoch has ended, long before this.
+pub(crate) const MAX_PUBLICATION_DELAY_MS: u64 = 120_000;
+
 /// A fork that starts after this wait still has over half of the request timeout.
 pub(crate) const FORK_ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 

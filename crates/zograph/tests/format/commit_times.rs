@@ -115,3 +115,39 @@ async fn a_commit_gets_no_time_from_a_late_response() {
     let lag_ms = start_ms.saturating_sub(time_ms);
     assert!(lag_ms <= 1000, "the commit's time is {lag_ms} ms before its request");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_time_lags_by_at_most_a_second_and_a_round_trip_after_any_pause() {
+    /// The resolution of `Date`, and the longest request of `SharedStore`.
+    const MAX_LAG_MS: u64 = 1000 + 21;
+    let (_store, database) = create_expiring_branch().await;
+    let branch = database.node().get_branch("agent").unwrap();
+    for pause_ms in (0..3000).step_by(70) {
+        sleep(Duration::from_millis(pause_ms)).await;
+        let start_ms = database.store().runtime().read_wall_clock_ms();
+        insert_row(&database, "agent", &pause_ms.to_string()).await.unwrap();
+        let time_ms = branch.read_head().await.unwrap().unwrap().head.state.time_ms;
+        let lag_ms = start_ms.saturating_sub(time_ms);
+        assert!(lag_ms <= MAX_LAG_MS, "the lag is {lag_ms} ms after a pause of {pause_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_version_at_a_past_time_does_not_change_when_a_delayed_commit_is_published() {
+    let (store, database) = create_expiring_branch().await;
+    let branch = database.node().get_branch("agent").unwrap();
+    let time_ms = database.store().runtime().read_wall_clock_ms() + 2000;
+    let held_swaps = store.swap_lock.write().await;
+    let release_swaps = async {
+        sleep(Duration::from_secs(6)).await;
+        drop(held_swaps);
+    };
+    let read = async {
+        sleep(Duration::from_secs(4)).await;
+        branch.find_version_at(time_ms).await
+    };
+    let (receipt, version, ()) =
+        futures::join!(insert_row(&database, "agent", "late"), read, release_swaps);
+    assert_eq!(receipt.unwrap()["version"], branch.find_version_at(time_ms).await.unwrap());
+    assert_eq!(version, branch.find_version_at(time_ms).await);
+}

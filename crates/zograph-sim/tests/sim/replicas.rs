@@ -308,3 +308,32 @@ fn large_reads_hold_no_rows_while_they_wait_for_their_permit() {
     });
     assert_eq!(report.violations, [""; 0]);
 }
+
+#[test]
+fn a_committer_keeps_its_role_when_an_outage_of_all_files_ends() {
+    for outage_ms in [7600, 8000, 8400, 9000, 10_300] {
+        let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
+        run_on_cold_cluster(options, move |cluster| async move {
+            let update_file = async |index: u32| {
+                sleep(Duration::from_millis(100) * index).await;
+                let row = create_file_row(index * 79 % FILE_COUNT, 1);
+                let mutation = json!({"op": "upsert", "table": "File", "row": row});
+                let request = serde_json::from_value(json!({"mutations": [mutation]})).unwrap();
+                let server = get_server(&cluster, 1);
+                server.call(|database| async move { database.commit(request).await }).await
+            };
+            update_file(0).await.unwrap().unwrap();
+            let takeover_count = cluster.sum_counter(Counter::Takeovers);
+            cluster.store.set_interceptor(|request| {
+                let is_get = request.operation == StoreOperation::Get;
+                (is_get && request.key.contains("data/")).then_some(StoreFault::Fail)
+            });
+            let end_outage = async {
+                sleep(Duration::from_millis(outage_ms)).await;
+                cluster.store.clear_interceptor();
+            };
+            futures::join!(join_all((1..140).map(update_file)), end_outage);
+            assert_eq!(cluster.sum_counter(Counter::Takeovers), takeover_count, "{outage_ms} ms");
+        });
+    }
+}

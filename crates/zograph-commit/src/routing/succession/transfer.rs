@@ -3,7 +3,7 @@
 //! Its head advances, so no other process sees a failure. The fault may be its own, so it passes the
 //! role on, and for some time takes it only if no other process does.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -49,7 +49,16 @@ impl Router {
         }
     }
 
-    /// Asks the replica at `address` to replace `committer`, unless the store fails that replica too.
+    /// Whether this process now passes the check of its replica, as it does after an outage of the
+    /// whole store. A denial can depend on the key, so the check says nothing about one.
+    async fn has_read_fault_ended(&self, committer: &Committer) -> bool {
+        let error = self.scope.store().find_error_since(Instant::now() - STALL_TIMEOUT * 3);
+        !committer.has_put_fault.swap(false, SeqCst)
+            && error.is_none_or(|error| error.is_transient())
+            && timeout(STALL_TIMEOUT, self.peers.probe_checkpoint()).await == Ok(Some(Ok(())))
+    }
+
+    /// Asks the replica at `address` to replace `committer`, unless the store treats both alike.
     #[boxed_future]
     async fn request_takeover(&self, committer: &Committer, address: &str) -> Option<()> {
         let get_head =
@@ -68,6 +77,10 @@ impl Router {
         let PeerResponse::StoreSequence(_) = call_replica(PeerRequest::CheckFiles).await? else {
             return None;
         };
+        if self.has_read_fault_ended(committer).await {
+            *self.succession.store_fault_time.lock() = None;
+            return None;
+        }
         let PeerResponse::Head(Some((bytes, etag))) = offer_role().await? else { return None };
         self.heads.observe_head_object(bytes, etag, 0).ok()?;
         get_head()?;

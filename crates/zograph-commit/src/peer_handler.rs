@@ -136,6 +136,10 @@ async fn answer_as_committer(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
+        PeerRequest::AnnounceTransfer => {
+            committer.record_transfer();
+            PeerResponse::Acknowledged
+        }
         PeerRequest::ReadHead { reads_store: true, .. } if !branch.0.heads.guard.is_advancing() => {
             PeerResponse::Failed
         }

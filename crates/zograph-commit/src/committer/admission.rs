@@ -107,6 +107,10 @@ impl AttemptTable {
         self.last_request
     }
 
+    pub(super) fn record_request_time(&mut self, now: Instant) {
+        self.last_request = now;
+    }
+
     /// Whether there has been one request, or only those of maintenance.
     pub(super) fn has_lone_request(&self) -> bool {
         self.request_count == 1 || self.request_count == 0 && self.has_maintenance_request

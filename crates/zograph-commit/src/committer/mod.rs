@@ -88,6 +88,8 @@ pub(crate) struct Committer {
     pub(crate) follows_store_fault: AtomicBool,
     /// Whether no new swap starts, because a replica has been asked to take over.
     are_swaps_paused: AtomicBool,
+    /// Whether the head must advance although no request is pending.
+    is_heartbeat_requested: AtomicBool,
     quiet: QuietState,
     attempts: Mutex<AttemptTable>,
     fairness: Mutex<Fairness>,
@@ -153,6 +155,7 @@ impl Committer {
             had_store_senders: stored.head.has_replies(),
             follows_store_fault: AtomicBool::new(false),
             are_swaps_paused: AtomicBool::new(false),
+            is_heartbeat_requested: AtomicBool::new(false),
             quiet: QuietState::new(stored.head.is_quiet),
             attempts: Mutex::new(AttemptTable::new(
                 context.tables.memory(),
@@ -259,6 +262,13 @@ impl Committer {
 
     pub(crate) fn record_network_request(&self) {
         self.routes.lock().record_request(false);
+    }
+
+    /// Keeps the role for a request that is in transit, and shows its sender that the head advances.
+    pub(crate) fn record_transfer(&self) {
+        self.attempts.lock().record_request_time(Instant::now());
+        self.is_heartbeat_requested.store(true, Ordering::Relaxed);
+        self.publisher_wakeup.notify_one();
     }
 
     pub(crate) fn wake_maintenance(&self) {

@@ -214,7 +214,8 @@ impl Publisher {
             (self.committer.count_pending() > 0).then(|| self.waiting_since.unwrap_or(now));
         // A heartbeat claims that requests can commit, so it stops if the sequencer or the puts do.
         let sequencing_since = *self.committer.sequencing_since.lock();
-        let is_due = self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL);
+        let is_due = self.committer.is_heartbeat_requested.swap(false, Relaxed)
+            || self.waiting_since.is_some_and(|start| now >= start + HEARTBEAT_INTERVAL);
         (is_due || !self.committer.unlogged_replies.lock().is_empty())
             && sequencing_since.is_none_or(|start| now < start + HEARTBEAT_INTERVAL)
             && !self.pipeline.is_failing()

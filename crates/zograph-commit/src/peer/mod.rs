@@ -108,6 +108,8 @@ pub(crate) enum PeerRequest {
     },
     /// Like `CheckStore` with the default publication, but fails unless the peer can read the branch's files too.
     CheckFiles,
+    /// Says that a large `Submit` is in transit.
+    AnnounceTransfer,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Delivers one attempt: over the network if possible, and through the store if not.
 
+use std::convert::Infallible;
 use std::future::pending;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +17,7 @@ use crate::Result;
 use crate::committer::Committer;
 use crate::format::Reply;
 use crate::format::StoredHead;
+use crate::heads::POLL_INTERVAL;
 use crate::observable::Observable;
 use crate::operations::Attempt;
 use crate::peer::{PeerRequest, PeerResponse, Publication};
@@ -25,6 +27,9 @@ const FIRST_RESEND_DELAY: Duration = Duration::from_secs(4);
 
 /// A failed call is repeated this soon, because the store is no route while the link seems to work.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A large attempt reaches the committer at least this fast, unless the route has failed.
+const MIN_TRANSFER_BYTES_PER_S: f64 = 1e6;
 
 struct Delivery<'a> {
     router: &'a Arc<Router>,
@@ -143,6 +148,24 @@ impl Delivery<'_> {
         latest.is_some_and(|stored| !stored.head.is_held_by(self.attempt.epoch))
     }
 
+    fn estimate_max_transfer_time(&self) -> Duration {
+        let byte_count = self.attempt.request.get_payload_bytes();
+        Duration::from_secs_f64(byte_count as f64 / MIN_TRANSFER_BYTES_PER_S)
+    }
+
+    /// Tells the committer of the attempt while that may be in transit. An idle committer would
+    /// otherwise give up its role, or lose it because its head does not advance.
+    async fn announce_transfer(&self) -> Infallible {
+        let interval_count = self.estimate_max_transfer_time().div_duration_f64(POLL_INTERVAL);
+        for _ in 0..interval_count as u32 {
+            sleep(POLL_INTERVAL).await;
+            let call =
+                self.router.peers.call_committer(&self.stored.head, PeerRequest::AnnounceTransfer);
+            _ = timeout(POLL_INTERVAL, call).await;
+        }
+        pending().await
+    }
+
     /// Returns the reply, the publication that confirms it if it is decided, and a witness.
     async fn send_to_peer(&self) -> (Reply, Publication, Option<String>) {
         let (router, head) = (self.router, &self.stored.head);
@@ -158,13 +181,19 @@ impl Delivery<'_> {
                 return pending().await;
             }
         };
-        let (mut resend_delay, mut retry_delay) = (FIRST_RESEND_DELAY, FIRST_RETRY_DELAY);
+        let mut resend_delay = FIRST_RESEND_DELAY + self.estimate_max_transfer_time();
+        let mut retry_delay = FIRST_RETRY_DELAY;
         loop {
             let request = PeerRequest::Submit(
                 self.attempt.clone(),
                 router.scope.context.options.address.clone(),
             );
-            match timeout(resend_delay, router.peers.call_committer(head, request)).await {
+            let response = tokio::select! {
+                biased;
+                response = timeout(resend_delay, router.peers.call_committer(head, request)) => response,
+                never = self.announce_transfer() => match never {},
+            };
+            match response {
                 Ok(Some(Ok(PeerResponse::Reply {
                     reply,
                     credit,

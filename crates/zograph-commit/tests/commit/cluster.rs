@@ -46,6 +46,8 @@ struct Shared {
     max_intent_bytes: Mutex<BTreeMap<usize, usize>>,
     /// The delay of each call, by its target.
     call_delays: Mutex<BTreeMap<usize, Duration>>,
+    /// The rate at which each call is transferred, if it is limited.
+    call_bytes_per_s: Mutex<Option<u32>>,
     /// The nodes of one side reach each other and no other node.
     partition_sides: Mutex<Vec<Range<usize>>>,
     swaps: Mutex<SwapState>,
@@ -244,6 +246,7 @@ impl Cluster {
             get_errors: Mutex::default(),
             max_intent_bytes: Mutex::default(),
             call_delays: Mutex::default(),
+            call_bytes_per_s: Mutex::default(),
             partition_sides: Mutex::default(),
             swaps: Mutex::default(),
             read_keys: Mutex::default(),
@@ -317,6 +320,10 @@ impl Cluster {
 
     pub(crate) fn delay_calls(&self, target: usize, delay: Duration) {
         self.0.call_delays.lock().insert(target, delay);
+    }
+
+    pub(crate) fn limit_call_bandwidth(&self, bytes_per_s: u32) {
+        *self.0.call_bytes_per_s.lock() = Some(bytes_per_s);
     }
 
     pub(crate) fn partition_peers(&self, side: Range<usize>) {
@@ -533,7 +540,10 @@ impl Transport for Connection {
         let enqueue = |queue: &mut Queue| queue.add_request(Duration::MAX);
         let delay = self.shared.call_queue.lock().as_mut().and_then(enqueue);
         let route_delay = self.shared.call_delays.lock().get(&target).copied();
-        if let Some(delay) = delay.into_iter().chain(route_delay).reduce(|a, b| a + b) {
+        let transfer_time = (*self.shared.call_bytes_per_s.lock())
+            .map(|rate| Duration::from_secs(1) * request.len() as u32 / rate);
+        let delays = [delay, route_delay, transfer_time];
+        if let Some(delay) = delays.into_iter().flatten().reduce(|a, b| a + b) {
             sleep(delay).await;
         }
         if !is_cut_off() {

@@ -192,6 +192,43 @@ async fn a_denied_sender_finds_the_only_witness_among_twenty_nodes() -> Result<(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_is_not_refused_for_a_denial_that_ended_before_it_began() -> Result<()> {
+    let cluster = start_cluster(2, true).await?;
+    cluster.join_members().await;
+    run_increments(&cluster, 0..2, 20.0, 8, 1).await?;
+    let sender = cluster.get_main(1)?;
+    cluster.fail_gets(1, "", StoreError::denied("injected 403"));
+    let send_writes = async {
+        sleep(Duration::from_secs(1)).await;
+        // Only the first write shows the sender that it has lost the store.
+        let first_write = sender.write(create_write("first", "add k"));
+        assert!(tokio::time::timeout(Duration::from_secs(1), first_write).await.is_err());
+        let outcome = sender.write(create_write("second", "add k")).await;
+        assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::StoreDenied));
+        cluster.fail_gets(1, "unused/", StoreError::denied("unused"));
+        sender.write(create_write("third", "add k")).await
+    };
+    tokio::try_join!(send_writes, run_increments(&cluster, 0..1, 2.0, 20, 1)).map(drop)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_write_on_a_slow_link_commits_and_does_not_move_the_role() -> Result<()> {
+    for sender in 1..6 {
+        let cluster = start_cluster(6, true).await?;
+        cluster.join_members().await;
+        run_increments(&cluster, 0..6, 20.0, 8, 1).await?;
+        cluster.limit_call_bandwidth(2_000_000);
+        let count_epochs =
+            || [Counter::Claims, Counter::Takeovers].map(|it| cluster.sum_counter(it));
+        let epoch_counts = count_epochs();
+        let payload = format!("add k {}", "x".repeat(14_000_000));
+        let outcome = cluster.get_main(sender)?.write(create_write("large", &payload)).await;
+        assert_eq!((outcome.map(drop), count_epochs()), (Ok(()), epoch_counts), "node {sender}");
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_through_the_store_to_a_failed_committer() -> Result<()> {
     let cluster = start_cluster(40, true).await?;
     let fault = async {

@@ -208,7 +208,8 @@ impl PeerClient {
 
     /// Returns once this process or a witness can read the head, so that a reply of the committer of
     /// `head` can be confirmed. A write that left earlier could commit and end in `outcome_unknown`.
-    /// Fails if the store denies this process and no witness answers.
+    /// Fails if the store denies this process and no witness answers. If the committer cannot read the
+    /// head either, that is an outage, for whose end the write waits.
     pub(crate) async fn wait_for_second_store(&self, head: &Head) -> Result<()> {
         let Role::Held { address: Some(address), .. } = &head.role else { return Ok(()) };
         let start = Instant::now();
@@ -219,23 +220,30 @@ impl PeerClient {
         if let Some((_, error)) = last_denial.as_ref().filter(|(time, _)| *time >= start) {
             return Err(error.clone());
         }
-        let read_start = Instant::now();
-        if !self.heads.is_denied() {
-            self.check_second_store(Some(head), Publication::default(), || {
-                self.list_witnesses(address)
-            })
-            .await?;
-        } else if let Err(error) = self.read_own_head().await {
-            let calls = self.ask_witnesses(
-                self.list_witnesses(address),
-                head,
-                Publication::default(),
-                DENIED_CALL_INTERVAL,
-            );
-            if !matches!(timeout(WITNESS_DELAY, calls).await, Ok(Some(_))) {
+        loop {
+            if !self.heads.is_denied() {
+                let list_witnesses = || self.list_witnesses(address);
+                self.check_second_store(Some(head), Publication::default(), list_witnesses).await?;
+                break;
+            }
+            let request = PeerRequest::CheckStore(Publication::default());
+            let call = Box::pin(self.call_peer(address, Lane::Commits, head, request));
+            let is_outage =
+                matches!(timeout(WITNESS_DELAY, call).await, Ok(Ok(PeerResponse::Failed)));
+            let read_start = Instant::now();
+            let Err(error) = self.read_own_head().await else { break };
+            let witnesses = self.list_witnesses(address);
+            let calls =
+                self.ask_witnesses(witnesses, head, Publication::default(), DENIED_CALL_INTERVAL);
+            if let Ok(Some(_)) = timeout(WITNESS_DELAY, calls).await {
+                break;
+            }
+            if !is_outage {
                 *last_denial = Some((read_start, error.clone()));
                 return Err(error);
             }
+            self.heads.check_head_integrity()?;
+            sleep(POLL_INTERVAL).await;
         }
         self.record_confirmation();
         Ok(())

@@ -212,6 +212,29 @@ async fn a_write_is_not_refused_for_a_denial_that_ended_before_it_began() -> Res
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_wait_for_the_end_of_a_denial_of_all_nodes() -> Result<()> {
+    for node_count in [2, 5] {
+        let cluster = start_cluster(node_count, true).await?;
+        cluster.join_members().await;
+        let deny_gets = |key_prefix| {
+            for index in 0..node_count {
+                cluster.fail_gets(index, key_prefix, StoreError::denied("injected 403"));
+            }
+        };
+        let fault = async {
+            sleep(Duration::from_secs(2)).await;
+            deny_gets("heads/");
+            sleep(Duration::from_millis(3500)).await;
+            deny_gets("unused/");
+        };
+        let (outcomes, ()) =
+            tokio::join!(run_increments(&cluster, 0..node_count, 50.0, 400, 1), fault);
+        assert_consecutive(&outcomes?, 2);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_write_on_a_slow_link_commits_and_does_not_move_the_role() -> Result<()> {
     for sender in 1..6 {
         let cluster = start_cluster(6, true).await?;

@@ -69,3 +69,14 @@ async fn a_small_commit_is_refused_if_no_node_has_space() -> Result<()> {
     assert!(!branch.write(create_write("small", "add k")).await?.replayed);
     Ok(())
 }
+
+/// A known issue: if every process tried such a write, each would end an epoch in a full store.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the large write is refused")]
+async fn a_large_commit_for_which_only_the_committer_has_no_space_commits_elsewhere() {
+    let (cluster, committer) = start_cluster().await.unwrap();
+    cluster.limit_intent_bytes(committer, 0);
+    let branch = cluster.get_main((committer + 1) % NODE_COUNT).unwrap();
+    let outcome = branch.write(create_write("large", "fill row 30000 1")).await;
+    assert!(outcome.is_ok(), "the large write is refused: {outcome:?}");
+}

@@ -18,7 +18,7 @@ The first fix counted only `Date` as a report of the time, so a tester stopped a
 It also measured a response's age from its arrival. A tester delayed one by 7 s, and the next commit got its old `Date`. Now the request must have begun at most 1.5 s before the write arrived,
 so on a store that takes longer than that, a write waits for one more round trip.
 
-**What remains.** A commit's time precedes its publication, so while the store delays a commit, a read at a time within that delay can change.
+[A later entry](bug-commit-time-lags.md) has the present rule, and the read at a time within the delay of a commit.
 
 **Cost.** One round trip for a commit that arrives during an outage, one or two gets for each expired branch, and about 15 bytes in a head. A branch whose committer
 ended without a further swap can expire up to 2 minutes after its `expires_at`.

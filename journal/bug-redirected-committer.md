@@ -4,7 +4,7 @@
 - **Symptom:** The committer's endpoint moved to a copy. A server of the original acknowledged 31 commits in 10 s, and the original had none.
 - **Cause:** Peers prove their store when they connect, and compared heads only in the background. No reply depended on the receiver's own store.
 
-The second option below has since [replaced the chosen one](bug-unchecked-moved-endpoint.md).
+The second option below [replaced the chosen one](bug-unchecked-moved-endpoint.md), and the first has since [replaced that](bug-busy-committer-on-copy.md).
 
 ## What is possible
 

@@ -27,15 +27,9 @@ also those that asked the committer for the head.
 The new schedules showed three older weaknesses. Requests that an outage had lost held the permits of head reads, a successor without the store began a load that blocked its reads after
 the outage, and late puts outlived the deletion of a failed flush. A permit now ends after 1 s, a successor first reads the head, and the deletion is repeated.
 
-**What remains.**
-
-- A copy follows the head within 250 ms, or 0.5 s after a failover. Commits are then acknowledged until the comparison every 10 s. Reads can be stale as long if the copy's head keeps advancing.
-- The witness has moved too. A commit is then lost only if the sender's store is also silent for 1 s, and reads are stale for at most 1 s.
-- A sender whose own endpoint has moved commits in the original. No read before the commit can tell an up-to-date copy from its original.
-  A put by the sender and a get by the committer before every commit could; that was not built.
+**What remained** of commits is [fixed](bug-busy-committer-on-copy.md) by a get after every reply. That entry has the open cases.
 
 **Cost.** One get's latency for a forwarded write after a pause, and one more get or call for a forwarded read of a quiet branch. If only the committer still has the store,
 other servers [refuse writes](bug-sender-without-store-loses-outcomes.md).
 
 **Tests.** `moved_endpoints.rs` of the format tests, and `test_commit_is_not_lost_if_committer_is_redirected_before_swap`.
-`a_commit_in_a_copy_that_follows_a_busy_head_is_not_acknowledged` is expected to fail.

@@ -27,4 +27,4 @@ A gateway may set `Date` from its own clock. Retention is judged by modification
 Measured as a commit's time minus the true time of its reply, over ten commits at gaps of 0 to 4 s, with the committer's
 clocks at 4, 0.25 and 10 times the speed: -1.1 to -0.1 s on the `s3` profile, and -0.7 to 0.0 s on a directory.
 
-The cost: during a stall of the store, commits that are evaluated meanwhile get the time of the last response.
+The cost: during a stall of the store, a commit [waits for a response](bug-commit-time-lags.md).

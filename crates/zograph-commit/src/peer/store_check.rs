@@ -2,7 +2,7 @@
 //!
 //! A copy can equal the original in every byte, so only a read by a second process tells them apart:
 //! by this one, or by another that stands in for it, a *witness*.
-//! See `journal/bug-unchecked-moved-endpoint.md`.
+//! See `journal/bug-busy-committer-on-copy.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -306,23 +306,16 @@ async fn a_process_on_a_copy_stops_sending_writes_to_the_committer_of_the_origin
     }
     copy.replace_objects(&store.copy_objects()).await;
     for branch in branches {
-        insert_row(&sender, branch, "sent").await.unwrap();
-        assert!(scan_names(&committer, branch, Json::Null).await.unwrap().contains("sent"));
+        let error = insert_row(&sender, branch, "sent").await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
     }
-    let start = tokio::time::Instant::now();
-    while start.elapsed() < Duration::from_secs(12) {
-        let name = format!("{:?}", start.elapsed());
-        for branch in branches {
-            let _ = insert_row(&sender, branch, &name).await;
-        }
-        insert_row(&committer, "unused", &name).await.unwrap();
-        sleep(Duration::from_millis(300)).await;
-    }
+    insert_row(&committer, "unused", "third").await.unwrap();
     // The first call on another branch now starts its check.
     let _ = insert_row(&sender, "unused", "sent").await;
     sleep(Duration::from_millis(300)).await;
     for branch in ["main", "fork", "unused"] {
         assert_damaged(insert_row(&sender, branch, "late").await, &format_head_key(branch));
+        assert!(!scan_names(&committer, branch, Json::Null).await.unwrap().contains("late"));
     }
 }
 

@@ -22,7 +22,17 @@ All but the first have [quiet epochs](quiet-branches.md).
 | The same, but the first 64 forks in each 50 ms are not paced | 227 to 2,804 on eight seeds | Up to 5.6 |
 
 A fixed window or rate cannot suit both this machine and a cluster that needs 500 forks a second, which is 160 in flight. A window also needs a message at the end of each
-fork, and the first version stalled after a takeover, because the old committer no longer accepted those. The delay of a timer needs no state in other processes. The factor is 12.
+fork, and the first version stalled after a takeover, because the old committer no longer accepted those. The delay of a timer needs no state in other processes.
+
+With a factor of 12, the slowest fork missed its 5 s on 2 of 16 seeds, with or without the [get that confirms a reply](bug-busy-committer-on-copy.md). With that get, on the same seeds:
+
+| Factor | Slowest fork, s (limit 5) | Highest ratio of the commit p90 (limit 1.5) |
+|--:|--:|--:|
+| 12 | 5.13 | 1.42 |
+| 8 | 5.12 | 1.41 |
+| 6 | 5.00 | 1.41 |
+| **4** | 4.90 | 1.41 |
+| 2 | 4.85 | 1.57 |
 
 ## Wrong guesses
 

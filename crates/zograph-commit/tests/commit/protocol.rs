@@ -234,6 +234,19 @@ async fn writes_wait_for_the_end_of_a_denial_of_all_nodes() -> Result<()> {
     Ok(())
 }
 
+/// A known issue: a shorter wait would let every server of a starting cluster load the branch.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read has waited")]
+async fn a_first_read_does_not_wait_for_a_member_list_that_hangs() {
+    let cluster = start_cluster(3, true).await.unwrap();
+    cluster.join_members().await;
+    cluster.restart_without_address(2, NodeOptions::default());
+    cluster.fail_gets(2, "cluster/members", StoreError::unavailable("injected 503"));
+    let (branch, start) = (cluster.get_main(2).unwrap(), tokio::time::Instant::now());
+    branch.forward_read(<_>::default(), || Some("k0".into())).await;
+    assert!(start.elapsed() < Duration::from_secs(1), "the read has waited {:?}", start.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_large_write_on_a_slow_link_commits_and_does_not_move_the_role() -> Result<()> {
     for sender in 1..6 {

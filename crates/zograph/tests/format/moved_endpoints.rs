@@ -83,3 +83,17 @@ async fn a_read_has_a_commit_that_the_store_of_its_replica_or_committer_lacks() 
         );
     }
 }
+
+/// A known issue: a sender checks only the answers of a replica whose head has stopped.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read lacks an acknowledged commit")]
+async fn a_replica_on_a_copy_that_follows_a_busy_head_gives_no_stale_read() {
+    let (original, replica, sender) = move_committer_to_copy(Duration::ZERO).await;
+    insert_row(&original.start_process(), "main", "original-1").await.unwrap();
+    let receipt = insert_row(&original.start_process(), "main", "original-2").await.unwrap();
+    // The copy advances, and stays one version behind.
+    insert_row(&replica, "main", "copy-1").await.unwrap();
+    let response = TablesRequest::default().route_read(&sender).await;
+    let is_stale = response.is_ok_and(|it| Some(it.version) < receipt["version"].as_u64());
+    assert!(!is_stale, "the read lacks an acknowledged commit");
+}

@@ -8,7 +8,7 @@ Whatever remains of one is in the README's known issues.
 
 | Caveat | Record |
 |---|---|
-| A moved endpoint | [Unchecked commits](bug-unchecked-moved-endpoint.md), [a redirected committer](bug-redirected-committer.md) |
+| A moved endpoint | [Fixed](bug-busy-committer-on-copy.md) for acknowledged commits |
 | A lost `key-counter` | [Fixed](bug-lost-key-counter-repeats-keys.md) unless its mirror is lost too |
 | Keys of 0.2.0 in JavaScript | [Refused](bug-javascript-rounds-old-keys.md) if the client is recognized |
 | A store that rarely ignores a condition | [No finite check finds it](bug-probe-passes-non-atomic-store.md) |

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the clients.
 
-**How it showed.** `round(432767067905053.4, 5)` was 432767067905053.44.
+**How it showed.** `round(123591414105232.17, 5)` was 123591414105232.19.
 
 **Cause.** The number was shifted by the precision, to a float that cannot hold its digits, and shifted back.
 

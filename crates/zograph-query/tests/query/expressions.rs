@@ -51,7 +51,10 @@ async fn expressions_have_their_specified_values() {
             "[round(2.5), round(-2.5), round(1.005, 2), sign(-3), abs(-2), sqrt(-1)]",
             json!([3.0, -2.0, 1.01, -1, 2, "NaN"]),
         ),
-        ("[round(432767067905053.4, 5), round(1e300, 20)]", json!([432_767_067_905_053.4, 1e300])),
+        (
+            "[round(123591414105232.17, 5), round(1e300, 20)]",
+            json!([123_591_414_105_232.17, 1e300]),
+        ),
         (
             "[toInteger('1.9'), toInteger('x'), toFloat('2'), toString(1.0), toBoolean('TRUE')]",
             json!([1, null, 2.0, "1.0", true]),

@@ -6,10 +6,12 @@
 
 **Cause.** Python's types have microseconds, and the result had nanoseconds.
 
-**Fix.** Such a value is of a subclass that keeps its exact text, which only `expected_rows` send.
+**Fix.** Such a row is of a subclass of `list` that keeps its JSON values, which `expected_rows` send while the row is unchanged.
+
+**Failed attempt.** Subclasses of `timedelta` and `datetime` made `to_arrow` refuse a column as mixed, as a model tester found.
 
 **Alternatives.** Returning text would break programs that compute with the value. Comparing microseconds on the server would let a guard miss a change.
 
-**Cost.** None.
+**Cost.** A typed result with times is searched for nanoseconds, and copied if it has any.
 
 **Test.** `test_expected_rows_keep_the_nanoseconds_that_python_lacks`.

@@ -1,5 +1,6 @@
 """Query parameters and results whose JSON form is a string."""
 
+import copy
 import datetime
 import json
 import math
@@ -179,12 +180,16 @@ def test_expected_rows_keep_the_nanoseconds_that_python_lacks(client):
     client.run_transaction([zograph.Statement(query, {"offset": 0}, rows)])
     with pytest.raises(zograph.ConflictError):
         client.run_transaction([zograph.Statement(query, {"offset": 1}, rows)])
-    # Elsewhere they are ordinary values.
-    parameters = {"length": length, "time": time}
-    echo = client.query("RETURN $length, [$time]", parameters, typed_results=True)
-    assert echo.rows == rows
-    client.execute("CREATE (:Note {id: 1, time: $time})", {"time": time})
-    assert client.query(query, {"offset": 0}, typed_results=True).to_arrow().num_rows == 1
+    assert (type(length), type(time)) == (datetime.timedelta, datetime.datetime)
+    copied_rows = copy.deepcopy(rows)
+    client.run_transaction([zograph.Statement(query, {"offset": 0}, copied_rows)])
+    copied_rows[0][0] += datetime.timedelta(seconds=1)
+    with pytest.raises(zograph.ConflictError):
+        client.run_transaction([zograph.Statement(query, {"offset": 0}, copied_rows)])
+    lengths = "UNWIND [1000, 1001] AS n RETURN duration({nanoseconds: n})"
+    assert (
+        str(client.query(lengths, typed_results=True).to_arrow().schema.types[0]) == "duration[us]"
+    )
 
 
 def test_expected_rows_that_were_just_read_are_no_conflict(client):

@@ -26,7 +26,20 @@ fn round_integer(integer: i64) -> Option<i64> {
     (integer as f64).to_string().parse().ok()
 }
 
-/// Calls `visit` with each word or number of `text`, and with each string including its quotes.
+/// Returns the length of the comment with which `text` starts, if it has one.
+fn find_comment_end(text: &[u8]) -> Option<usize> {
+    let position = match text {
+        [b'/', b'/', content @ ..] => content.iter().position(|byte| matches!(byte, b'\n' | b'\r')),
+        [b'/', b'*', content @ ..] => {
+            content.windows(2).position(|it| it == b"*/").map(|it| it + 2)
+        }
+        _ => return None,
+    };
+    Some(position.map_or(text.len(), |position| position + 2))
+}
+
+/// Calls `visit` with each word or number of `text`, and with each string including its quotes. It
+/// skips the comments and takes the quoted names of a statement as words; JSON has neither.
 fn visit_tokens<'a>(mut text: &'a [u8], quotes: &[u8], mut visit: impl FnMut(&'a [u8])) {
     let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
     while let [first, remainder @ ..] = text {
@@ -37,6 +50,12 @@ fn visit_tokens<'a>(mut text: &'a [u8], quotes: &[u8], mut visit: impl FnMut(&'a
             }
             length = text.len().min(length + 1);
             visit(&text[..length]);
+        } else if let Some(end) = find_comment_end(text) {
+            length = end;
+        } else if *first == b'`' {
+            let name = remainder.split(|byte| *byte == b'`').next().unwrap_or_default();
+            length = text.len().min(name.len() + 2);
+            visit(name);
         } else if is_word(first)
             || *first == b'.' && remainder.first().is_some_and(u8::is_ascii_digit)
         {
@@ -69,8 +88,11 @@ fn uses_edge_key_as_number(statement: &str, is_text: impl Fn(&[u8]) -> bool) -> 
     let converts_only_keys =
         (0..tokens.len()).all(|index| !is_call(index, "toString") || is_key(index + 2));
     let is_exact = |index: usize| {
-        let is_text = |token: &&[u8]| remove_quotes(token) != *token || is_text(token);
-        converts_only_keys && is_call(index.wrapping_sub(2), "toString")
+        let is_text =
+            |token: &&[u8]| token.len() > 2 && remove_quotes(token) != *token || is_text(token);
+        converts_only_keys
+            && is_call(index.wrapping_sub(2), "toString")
+            && !is_call(index.wrapping_sub(3), "toInteger")
             || is_call(index + 1, "toInteger") && tokens.get(index + 2).is_some_and(is_text)
     };
     statement.contains('[') && (0..tokens.len()).any(|index| is_key(index) && !is_exact(index))

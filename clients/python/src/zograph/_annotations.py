@@ -8,18 +8,12 @@ import datetime
 import decimal
 import math
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import msgspec
 
-from ._json import (
-    BINARY_TYPES,
-    RoundedDuration,
-    RoundedTimestamp,
-    convert_value,
-    may_have_non_finite,
-)
+from ._json import BINARY_TYPES, convert_value, may_have_non_finite
 
 _TYPED_CLASSES = (*BINARY_TYPES, datetime.date, datetime.datetime, datetime.timedelta)
 _ANY_TIMESTAMP = datetime.datetime.fromtimestamp(0, datetime.UTC)
@@ -33,28 +27,15 @@ def _parse_duration(text: str) -> datetime.timedelta | str:
         return text
     days, hours, minutes, seconds = map(float, match.groups(default="0"))
     try:
-        duration = datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
+        return datetime.timedelta(days=days, hours=hours, minutes=minutes, seconds=seconds)
     except OverflowError:
         return text
-    if not _NANOSECOND_PATTERN.search(text):
-        return duration
-    rounded = RoundedDuration(duration.days, duration.seconds, duration.microseconds)
-    rounded.exact_text = text
-    return rounded
-
-
-def _parse_timestamp(text: str) -> datetime.datetime:
-    if not _NANOSECOND_PATTERN.search(text):
-        return datetime.datetime.fromisoformat(text)
-    rounded = RoundedTimestamp.fromisoformat(text)
-    rounded.exact_text = text
-    return rounded
 
 
 _PARSERS: dict[str, Callable[[Any], Any]] = {
     "bytes": base64.b64decode,
     "date": datetime.date.fromisoformat,
-    "timestamp": _parse_timestamp,
+    "timestamp": datetime.datetime.fromisoformat,
     "duration": _parse_duration,
     "float64": float,
 }
@@ -65,17 +46,7 @@ def _keep_temporal_type(value: Any) -> Any:
     converted = convert_value(value)
     if isinstance(value, datetime.date):
         return _ANY_TIMESTAMP if isinstance(value, datetime.datetime) else datetime.date.min
-    return +value if isinstance(value, RoundedDuration) else converted
-
-
-def restore_exact_values(rows: Any) -> Any:
-    """Returns `rows` with each rounded time or duration of a result replaced by its exact text."""
-
-    def convert_exactly(value: Any) -> Any:
-        is_rounded = isinstance(value, RoundedDuration | RoundedTimestamp)
-        return (is_rounded and value.exact_text) or convert_value(value)
-
-    return msgspec.to_builtins(rows, enc_hook=convert_exactly, builtin_types=_TYPED_CLASSES)
+    return converted
 
 
 def _annotate_value(value: Any) -> Any:
@@ -124,3 +95,23 @@ def decode_annotated(value: Any, annotation: Any) -> Any:
     if annotation in ("date", "timestamp") and value.startswith("0000"):
         return value
     return _PARSERS[annotation](value)
+
+
+def has_nanoseconds(value: Any, annotation: Any) -> bool:
+    """Returns false if `decode_annotated` keeps every digit of `value`."""
+    if not any(name in str(annotation) for name in ("timestamp", "duration")):
+        return False
+    return _NANOSECOND_PATTERN.search(msgspec.json.encode(value).decode()) is not None
+
+
+class RoundedRow(list[Any]):
+    """A row of a typed result that may have lost digits below a microsecond."""
+
+    json_row: list[Any]
+    # The `repr` of the row as it was decoded. Unlike `==`, that takes two NaNs for equal.
+    decoded_text: str
+
+
+def get_exact_row(row: Sequence[Any]) -> Sequence[Any]:
+    """Returns the JSON values of an unchanged `RoundedRow`, and any other row as it is."""
+    return row.json_row if isinstance(row, RoundedRow) and repr(row) == row.decoded_text else row

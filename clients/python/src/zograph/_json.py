@@ -35,22 +35,8 @@ _TYPE_KEYS: dict[type, str] = {
 EARLIER_PLAIN_KEYS = (("$date", "$timestamp"), ("$date", "$timestamp", "$bytes", "$float64"))
 
 
-class RoundedDuration(datetime.timedelta):
-    """A duration of a result, whose `exact_text` has digits below a microsecond."""
-
-    exact_text: str | None = None
-
-
-class RoundedTimestamp(datetime.datetime):
-    """The same for a timestamp. The result of arithmetic with one has no `exact_text`."""
-
-    exact_text: str | None = None
-
-
 def convert_value(value: Any) -> Any:
     """Converts a value that msgspec does not support, such as those of NumPy and pandas."""
-    if isinstance(value, RoundedDuration):
-        return msgspec.to_builtins(+value)
     # `pandas.NaT` is a date that differs from itself, and whose ISO form is the text "NaT".
     if isinstance(value, datetime.date) and value == value:
         if isinstance(value, datetime.datetime) and _has_offset_seconds(value):
@@ -93,7 +79,7 @@ def _convert_with_type(value: Any) -> Any:
     converted = convert_value(value)
     if isinstance(value, datetime.date):
         return {"$timestamp" if isinstance(value, datetime.datetime) else "$date": converted}
-    return +value if isinstance(value, RoundedDuration) else converted
+    return converted
 
 
 def add_value_types(value: Any) -> Any:

@@ -5,7 +5,13 @@ from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, Unpack
 
 from . import errors
-from ._annotations import annotate_parameters, decode_annotated, restore_exact_values
+from ._annotations import (
+    RoundedRow,
+    annotate_parameters,
+    decode_annotated,
+    get_exact_row,
+    has_nanoseconds,
+)
 from ._operations import Operations
 from ._session import Session
 from ._streams import ArrowDecoder, JsonLinesDecoder, ResultStream
@@ -56,7 +62,8 @@ def _encode_statement(statement: str | Statement) -> dict[str, Any]:
     column_types = annotate_parameters(columns)
     return {
         **statement._asdict(),
-        "expected_rows": restore_exact_values(statement.expected_rows),
+        "expected_rows": statement.expected_rows
+        and list(map(get_exact_row, statement.expected_rows)),
         "parameter_types": annotate_parameters(statement.parameters),
         "expected_types": [column_types.get(name) for name in columns] if column_types else None,
     }
@@ -73,10 +80,14 @@ def _build_statement(query: str, parameters: Record | None, typed_results: bool)
 
 
 def _decode_rows(rows: list[list[Any]], column_types: list[Any] | None) -> list[list[Any]]:
+    json_rows = [list(row) for row in rows] if has_nanoseconds(rows, column_types) else []
     for index, annotation in enumerate(column_types or ()):
         values = decode_annotated([row[index] for row in rows], annotation)
         for row, value in zip(rows, values, strict=True):
             row[index] = value
+    for index, json_row in enumerate(json_rows):
+        rounded = rows[index] = RoundedRow(rows[index])
+        rounded.json_row, rounded.decoded_text = json_row, repr(rounded)
     return rows
 
 

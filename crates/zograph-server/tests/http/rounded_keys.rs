@@ -41,6 +41,9 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         ("/v1/query", create_edge_query("e._id = toInteger($id)")),
         ("/v1/query", create_edge_query("e['_id'] = $id")),
         ("/v1/query", create_edge_query("toString(e._id) = toString($id)")),
+        ("/v1/query", create_edge_query("// the user's edge\n/* it's \"old */ e.`_id` = $id")),
+        ("/v1/query", create_edge_query("toInteger(toString(e._id)) = $id")),
+        ("/v1/query", create_edge_query("e._id = toInteger('' + $id)")),
         ("/v1/commit", json!({"mutations": [update]})),
     ] {
         for agent in ["node", "axios/1.7.2"] {

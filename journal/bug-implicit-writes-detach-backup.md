@@ -20,6 +20,9 @@ A model tester also found that the dry run could open a job without the write ID
 for up to 5 s, and returns a refusal of that run. The real job is unchanged. Opening it only before the commit was rejected: until then it could be neither
 polled nor cancelled, and nothing would protect its files and generated keys.
 
+A model tester then found that the refused compaction of a deleted branch still detached a backup. The opening of every job is now evaluated without a committer
+first, and not only of one with a write ID (`a_refused_compaction_does_not_write_to_a_backup`).
+
 **What remains.** A refusal after those 5 s, a direct load of a pipe or stream, which can be read only once, and an import that first creates its tables.
 Refusing all jobs until the promotion would break a load into a restored database. `a_stream_with_an_invalid_row_does_not_write_to_a_backup` is expected to fail.
 

@@ -19,7 +19,7 @@ use crate::heads::HeadTracker;
 use crate::identity::publication::Completion;
 use crate::log::{LogReader, View};
 use crate::operations::{
-    MaintenanceOperation, Request, decide_request, find_replay, validate_write_id,
+    JobOperation, MaintenanceOperation, Request, decide_request, find_replay, validate_write_id,
 };
 use crate::peer::PeerClient;
 use crate::read_routing::{BranchRoles, ReadRoute, ReadRouter};
@@ -345,7 +345,8 @@ impl Branch {
             // A rescan may have restored the state of the backup. The router reports a failing store.
             drop(Box::pin(copy_status.confirm_backup(self.store())).await);
         }
-        if (request.get_write_id().is_some() || matches!(request, Request::Status { .. }))
+        if (request.get_write_id().is_some()
+            || matches!(request, Request::Status { .. } | Request::Job(JobOperation::Open { .. })))
             && self.may_be_in_backup()
             && let Some(outcome) = Box::pin(self.decide_in_backup(&request)).await
         {

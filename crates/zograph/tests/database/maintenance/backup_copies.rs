@@ -122,6 +122,21 @@ async fn refused_writes_and_dry_runs_of_collections_do_not_write_to_a_backup() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refused_compaction_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    writer.fork("deleted", "main").await;
+    writer.delete_branch("deleted").await;
+    let (destination, copy) = open_backup(&source).await;
+    for branch in ["deleted", "unused"] {
+        let outcome = copy.database.compact_tables(parse(json!({"branch": branch}))).await;
+        assert_error(outcome, ErrorCode::NotFound, branch);
+    }
+    try_backup(&source, &destination).await.expect("the refused job has detached the backup");
+    copy.compact(json!({})).await;
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_from_a_backup_that_has_lost_its_state_does_not_write_to_it() {
     let (source, _writer) = create_source(1).await;
     let [copy, restored] = [(); 2].map(|()| source.create_empty_store());

@@ -13,7 +13,7 @@ mod backup;
 mod collection;
 mod verification;
 
-pub use backup::{BackupOptions, BackupReport, back_up_database};
+pub use backup::{BackupOptions, BackupReport, back_up_database, back_up_with_policy};
 pub use collection::{
     CollectionOptions, CollectionReport, Collector, Inventory, PinPolicy, ReadableVersions,
     list_reachable_keys,

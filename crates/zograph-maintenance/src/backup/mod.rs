@@ -42,7 +42,7 @@ use zograph_commit::{
 };
 use zograph_store::{ObjectInfo, Store, boxed_future};
 
-use crate::collection::{ReachedFiles, Roots, delete_unreachable_objects};
+use crate::collection::{PinPolicy, ReachedFiles, Roots, delete_unreachable_objects};
 use attempt_marker::{AttemptMarker, check_published_state, delete_attempt_markers};
 use copier::Copier;
 use cut::Cut;
@@ -96,6 +96,7 @@ impl Default for BackupOptions {
 
 struct Backup {
     source: Node,
+    policy: Option<Arc<dyn PinPolicy>>,
     destination: Store,
     destination_node: Node,
     copy_id: DatabaseId,
@@ -144,9 +145,19 @@ fn is_transient(error: &Error) -> bool {
 /// Makes `destination` a copy of `source`, while writes and maintenance continue. It must
 /// hold no database, or an earlier backup of `source` that nothing has written to. That earlier
 /// backup stays valid if this one fails or is killed.
-#[boxed_future]
 pub async fn back_up_database(
     source: &Node,
+    destination: Store,
+    options: BackupOptions,
+) -> Result<BackupReport> {
+    back_up_with_policy(source, None, destination, options).await
+}
+
+/// Like [`back_up_database`]. If `main` has been restored in `source`, `policy` restores its pins.
+#[boxed_future]
+pub async fn back_up_with_policy(
+    source: &Node,
+    policy: Option<Arc<dyn PinPolicy>>,
     destination: Store,
     options: BackupOptions,
 ) -> Result<BackupReport> {
@@ -163,7 +174,7 @@ pub async fn back_up_database(
     if !copy_id.is_copy_of(source_id) {
         return Err(create_refusal("holds another database"));
     }
-    let backup = Backup::new(source, &destination, copy_id, options);
+    let backup = Backup::new(source, policy.clone(), &destination, copy_id, options);
     let error = match backup.run_to_end().await {
         Ok(report) => return Ok(report),
         Err(error) if !backup.may_have_published.load(Relaxed) => return Err(error),
@@ -172,7 +183,10 @@ pub async fn back_up_database(
     // A snapshot of this copy has the same keys, so delayed swaps and deletions may have damaged it.
     if error == create_replaced_error() && backup.check_destination_id().await.is_ok() {
         let options = BackupOptions { rescan: true, ..options };
-        let outcome = match Backup::new(source, &destination, copy_id, options).run_to_end().await {
+        let outcome = match Backup::new(source, policy.clone(), &destination, copy_id, options)
+            .run_to_end()
+            .await
+        {
             Ok(_) => "so it has been replaced by a new backup".to_owned(),
             Err(error) => format!("and a new backup has failed: {error}"),
         };
@@ -189,7 +203,13 @@ pub async fn back_up_database(
 }
 
 impl Backup {
-    fn new(source: &Node, store: &Store, copy_id: DatabaseId, options: BackupOptions) -> Self {
+    fn new(
+        source: &Node,
+        policy: Option<Arc<dyn PinPolicy>>,
+        store: &Store,
+        copy_id: DatabaseId,
+        options: BackupOptions,
+    ) -> Self {
         let node_options =
             NodeOptions { cache_bytes: DESTINATION_CACHE_BYTES, ..NodeOptions::default() };
         let destination_node = source.create_node_for_store(store.clone(), node_options);
@@ -199,6 +219,7 @@ impl Backup {
         let copier = Copier::new(source.clone(), destination.clone(), options.buffer_bytes);
         Self {
             source: source.clone(),
+            policy,
             destination_node,
             destination,
             copy_id,
@@ -267,6 +288,9 @@ impl Backup {
         }
         let baseline = &baseline;
         if is_outdated {
+            if let Some(policy) = &self.policy {
+                policy.restore_pins_on_main().await?;
+            }
             self.source.rebuild_catalog().await?;
         }
         self.source.repair_hidden_names(&comparison).await?;

@@ -49,6 +49,8 @@ impl Collector {
             return Ok(stored_names);
         }
         if self.node.is_catalog_outdated(NameSelection::Unarchived).await? {
+            // First, because the rebuild removes the evidence of the restore.
+            self.policy.restore_pins_on_main().await?;
             self.node.rebuild_catalog().await?;
         }
         match name {

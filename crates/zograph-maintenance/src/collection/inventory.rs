@@ -19,6 +19,9 @@ pub trait PinPolicy: Send + Sync {
     /// as merge bases. `VersionExpired` means that `inventory` is out of date.
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>>;
 
+    /// Pins the versions of `main` that other branches need, after a restore of `main` has lost pins.
+    async fn restore_pins_on_main(&self) -> Result<()>;
+
     /// Whether the commit `entry` can have taken runs only from a source that it has pinned, and not
     /// from an earlier version of its own branch.
     fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool>;

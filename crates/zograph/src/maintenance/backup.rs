@@ -1,7 +1,9 @@
 //! Backups to another store.
 
+use std::sync::Arc;
+
 use zograph_commit::Result;
-use zograph_maintenance::{BackupOptions, BackupReport, back_up_database};
+use zograph_maintenance::{BackupOptions, BackupReport, back_up_with_policy};
 use zograph_store::Store;
 
 use crate::Database;
@@ -18,6 +20,12 @@ impl Database {
         options: BackupOptions,
     ) -> Result<BackupReport> {
         destination.check_put_conditions().await?;
-        Box::pin(back_up_database(self.node(), destination, options)).await
+        Box::pin(back_up_with_policy(
+            self.node(),
+            Some(Arc::new(self.clone())),
+            destination,
+            options,
+        ))
+        .await
     }
 }

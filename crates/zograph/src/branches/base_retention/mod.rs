@@ -11,6 +11,7 @@
 //! Partial merges give a table its own order of versions, to which the same applies.
 
 mod chains;
+mod lost_pins;
 mod order;
 mod roots;
 
@@ -57,6 +58,10 @@ fn classify_pin<'a>(
 
 #[async_trait]
 impl PinPolicy for Database {
+    async fn restore_pins_on_main(&self) -> Result<()> {
+        lost_pins::restore_pins(self).await
+    }
+
     fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool> {
         let (kind, _) = CommitDetails::decode_attachment(entry)?;
         Ok(matches!(kind, CommitKind::CreateBranch | CommitKind::Merge))

@@ -24,6 +24,10 @@ struct CountingPolicy {
 
 #[async_trait]
 impl PinPolicy for CountingPolicy {
+    async fn restore_pins_on_main(&self) -> Result<()> {
+        self.database.restore_pins_on_main().await
+    }
+
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>> {
         self.database.list_unneeded_pins(inventory).await
     }

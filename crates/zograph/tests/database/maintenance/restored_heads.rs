@@ -165,13 +165,37 @@ async fn collections_and_backups_keep_the_files_of_a_fork_whose_pin_a_restore_ha
     }
 }
 
-/// A known issue: only a pin keeps a merge base, and no collection creates one.
+#[tokio::test(start_paused = true)]
+async fn a_fork_whose_pin_a_restore_of_main_has_lost_keeps_its_merge_base() {
+    for (all_branches, starts_with_backup) in [(true, false), (false, false), (true, true)] {
+        let cluster = lose_pin_of_fork("main", false).await;
+        if starts_with_backup {
+            try_backup(&cluster, &cluster.create_empty_store()).await.unwrap();
+        }
+        replace_and_collect_files(&cluster, "main", json!({"all_branches": all_branches})).await;
+        let process = cluster.start_process();
+        process.merge("work", "main", "fail").await.unwrap();
+        assert_eq!(process.get_file("main", "own").await["size"], 1);
+        process.delete_branch("work").await;
+        replace_and_collect_files(&cluster, "main", json!({"all_branches": true})).await;
+        let (_, main) = process.get_branch("main").read_state().await.unwrap();
+        assert_eq!(main.list_all_pins().await.unwrap(), []);
+        cluster.assert_undamaged().await;
+    }
+}
+
+/// A known issue: no witness reveals the restore of another head.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "cannot read the merge base")]
-async fn a_fork_whose_pin_a_restore_has_lost_keeps_its_merge_base() {
-    let cluster = lose_pin_of_fork("main", false).await;
-    replace_and_collect_files(&cluster, "main", json!({"all_branches": true})).await;
-    cluster.start_process().merge("work", "main", "fail").await.unwrap();
+async fn a_fork_whose_pin_a_restore_of_another_branch_has_lost_keeps_its_merge_base() {
+    let cluster = lose_pin_of_fork("parent", false).await;
+    let process = cluster.start_process();
+    process.commit_fragment("parent", upsert_files("f", 20, 2)).await;
+    for _ in 0..3 {
+        cluster.advance_time(EIGHT_DAYS).await;
+        process.collect_all().await;
+    }
+    cluster.start_process().merge("work", "parent", "fail").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,8 +27,13 @@ of that version has format 3.
 format too: it has the same bytes for both commits, so accepting the right one means accepting the other. For a cursor of 0.1.0 inside a commit, only the
 commit before is checked.
 
+Refusing every cursor without an ID was tried. It fails `a_cursor_from_before_the_upgrade_stays_valid`: the upgrade promises that feed cursors stay valid, and a
+reader that starts again from its last version skips the same commit.
+
 **Cost.** One lookup in the log for each cursor, fork and merge, and one more row in the lineage, which `88436a9` ignores.
 
 **Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`,
 `a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`,
 `test_feed_cursor_of_earlier_release_skips_no_commit_after_restore`.
+
+**Expected to fail.** `test_fork_of_earlier_release_notices_immediate_restore`, `test_feed_cursor_skips_no_commit_that_earlier_release_wrote_after_restore`.

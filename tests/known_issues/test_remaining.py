@@ -14,6 +14,7 @@ import pytest
 from support import REPOSITORY, check_behavior, create_table, create_upsert, require_status
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/format-2"
+RESTORED_FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/format-2-restored"
 CODE_GRAPH_DIRECTORY = REPOSITORY / "crates/zograph/tests/fixtures/format-1-code-graph"
 HEAD_PATH = "/zograph/database/heads/main"
 # In the fixture, version 4 has all tables, and version 6 drops the table `Dropped`.
@@ -163,6 +164,38 @@ async def test_feed_cursor_of_earlier_release_skips_no_commit_after_restore(clus
     if response.outcome != "invalid_request" or cluster.is_control:
         listed_versions = [it["version"] for it in require_status(response).body["commits"]]
         check_behavior(listed_versions == versions, f"the feed has {listed_versions} of {versions}")
+
+
+async def serve_restored_fixture(cluster):
+    store_directory = cluster.directory / "store"
+    shutil.copytree(RESTORED_FIXTURE_DIRECTORY / "store", store_directory)
+    return await cluster.start_server(store_url=store_directory)
+
+
+@pytest.mark.known_issue
+@pytest.mark.parametrize("is_expired", [False, True])
+async def test_fork_of_earlier_release_notices_immediate_restore(cluster, is_expired):
+    """The commit that replaced the fork's source version followed the fork within 10 s."""
+    server = await serve_restored_fixture(cluster)
+    if is_expired and not cluster.is_control:
+        await server.require_success("POST", "/v1/retention", branch="feature", retention_s=0)
+        await cluster.require_command("gc", "--branch", "feature", "--server", server.url)
+    response = await server.send_request("POST", "/v1/merge", source="feature")
+    query = "MATCH (item:Item {id: 1}) RETURN item.text"
+    rows = (await server.require_success("POST", "/v1/query", query=query))["rows"]
+    check_behavior(rows == [["main"]], f"main has {rows} after a merge with {response}")
+
+
+@pytest.mark.known_issue
+async def test_feed_cursor_skips_no_commit_that_earlier_release_wrote_after_restore(cluster):
+    """The cursor follows the lost version 4, and has the bytes of one that follows the new one."""
+    server = await serve_restored_fixture(cluster)
+    cursor = json.loads((RESTORED_FIXTURE_DIRECTORY / "feed-page.json").read_text())["next_cursor"]
+    start = {"after_version": 3} if cluster.is_control else {"cursor": cursor}
+    response = await server.send_request("GET", "/v1/changes", **start)
+    if response.outcome != "invalid_request" or cluster.is_control:
+        versions = [it["version"] for it in require_status(response).body["commits"]]
+        check_behavior(versions == [4], f"the feed has {versions} instead of [4]")
 
 
 async def test_conflict_cursor_of_lost_history_is_refused(cluster):

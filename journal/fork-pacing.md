@@ -31,8 +31,10 @@ With a factor of 12, the slowest fork missed its 5 s on 2 of 16 seeds, with or w
 | 12 | 5.13 | 1.42 |
 | 8 | 5.12 | 1.41 |
 | 6 | 5.00 | 1.41 |
-| **4** | 4.90 | 1.41 |
+| 4 | 4.90 | 1.41 |
 | 2 | 4.85 | 1.57 |
+
+On 24 seeds of a later build, 4 gave 4.88 s and 1.51, and 5 gave 4.88 s and 1.45. The factor is 5. Two cores leave little room between the two limits, so a new schedule can miss one.
 
 ## Wrong guesses
 

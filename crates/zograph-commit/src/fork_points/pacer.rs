@@ -23,7 +23,7 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(3);
 
 /// A timer can fire this late on an idle core.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-const PAUSE_PER_DELAY: u32 = 4;
+const PAUSE_PER_DELAY: u32 = 5;
 
 /// Leaves about 40 forks a second to a process that other work saturates.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
@@ -92,7 +92,7 @@ mod tests {
         let fork_count = 101 * BATCH_LENGTH;
         assert_eq!(measure_burst_ms(fork_count).await, 300);
         // Each timer is 2 ms late. All batches but the last two are part of a burst, and pause.
-        let late_duration_ms = 100 * 6 + 98 * 2 * 4;
+        let late_duration_ms = 100 * 6 + 98 * 2 * 5;
         let delay_timers = async {
             loop {
                 advance(Duration::from_millis(6)).await;

@@ -11,6 +11,7 @@ from support import (
     BINARY,
     STORE_URL,
     check_behavior,
+    compute_percentile,
     count_late_or_failed,
     create_table,
     describe_responses,
@@ -114,6 +115,29 @@ async def test_high_rate_on_cold_caches_causes_no_takeover(cluster):
     check_behavior(
         takeover_count <= 1 and all(it.outcome in ("ok", "throttled") for it in responses),
         f"{takeover_count} takeovers, {describe_responses(responses)}",
+    )
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_commits_are_as_fast_with_many_servers_as_with_few_beside_excess_reads(cluster):
+    """16 and then 4 servers share two cores. The control has no reads."""
+    servers = await start_servers_on_benchmark_graph(cluster, 16, "--cache-mib", 8)
+    options = ("--read-rate", 0 if cluster.is_control else 3000, "--rate", 300, "--duration", 20)
+
+    async def measure_commits():
+        process = await start_benchmark(cluster, servers, *options)
+        responses = await run_open_loop(10, 15, lambda: send_small_commit(servers))
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        kill_servers(servers, list(servers))
+        return responses
+
+    many_responses = await measure_commits()
+    servers += await cluster.start_servers(4, "--cache-mib", 32, core_count=2)
+    few_responses = await measure_commits()
+    check_behavior(
+        compute_percentile(many_responses, 0.5) <= 2 * compute_percentile(few_responses, 0.5),
+        f"{describe_responses(many_responses)}; with 4: {describe_responses(few_responses)}",
     )
 
 

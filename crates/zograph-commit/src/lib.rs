@@ -78,6 +78,7 @@ mod upgrade_boundary;
 
 pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
+pub use context::ReadClass;
 pub use error::{Error, ErrorCode, Result, WriteError, create_overtaken_read_error};
 pub use evaluator::{Evaluator, PrefetchMode};
 pub use fork_points::{ForkPoint, RunningFork};
@@ -97,7 +98,7 @@ pub use operations::{
     MAX_WRITE_ID_BYTES, SINGLE_BRANCH_SUFFIX, Write, generate_write_id, validate_write_id,
 };
 pub use options::{NodeOptions, PublishOptions, ThreadPools};
-pub use read_routing::{BranchRoles, ReadClass, ReadRoute};
+pub use read_routing::{BranchRoles, ReadRoute};
 pub use reader::Commit;
 pub use retention::{DEFAULT_RETENTION, Retention};
 pub use state::{

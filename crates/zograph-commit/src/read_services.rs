@@ -1,12 +1,13 @@
 //! Makes a member answer the calls that other processes send to a replica.
 
 use zograph_cluster::Service;
+use zograph_store::WorkPermit;
 
 use crate::context::ReadQueues;
 use crate::read_routing::{
     BranchAddress, ConfirmSequence, DescribeReplica, ForwardRead, ProbeReplica,
 };
-use crate::{Branch, Node};
+use crate::{Branch, Node, ReadClass};
 
 impl Node {
     pub(crate) fn register_read_services(&self) {
@@ -59,13 +60,25 @@ impl Node {
 }
 
 impl Branch {
-    /// Whether the current task is a forwarded read of [`ReadClass::Large`](crate::ReadClass) that must
+    /// Waits for the permit of a read that a server runs for its own client, in the queue of the forwarded
+    /// ones. A process without thread pools has no limit.
+    pub async fn admit_own_read(&self, class: ReadClass) -> crate::Result<Option<WorkPermit>> {
+        self.0.read_router.admit_own_read(class).await
+    }
+
+    /// Waits for the permit of [`ReadClass::Large`], for a read that only this process finds to be large.
+    pub async fn admit_large_read(&self) -> crate::Result<Option<WorkPermit>> {
+        let permit = self.0.scope.context.acquire_read_permit(ReadClass::Large).await;
+        permit.map_err(|_| self.0.read_router.create_overload_error())
+    }
+
+    /// Whether the current task is a forwarded read of [`ReadClass::Large`] that must
     /// call [`admit_large_answer`](Self::admit_large_answer) before it builds a large answer.
     pub fn lacks_large_answer_permit(&self) -> bool {
         ReadQueues::lacks_large_answer_permit()
     }
 
-    /// Waits until a forwarded read of [`ReadClass::Large`](crate::ReadClass) may build a large answer.
+    /// Waits until a forwarded read of [`ReadClass::Large`] may build a large answer.
     /// For any other read it returns at once.
     pub async fn admit_large_answer(&self) -> crate::Result<()> {
         let admission = self.0.scope.context.read_queues.admit_large_answer().await;

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zograph_commit::format::{decode_row, encode_row};
 use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadRoute, Result};
-use zograph_store::{Phase, wait_in_phase};
+use zograph_store::{Phase, WorkPermit, wait_in_phase};
 
 use crate::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MergeCheckRequest,
@@ -245,10 +245,24 @@ impl Database {
         decode: fn(Bytes) -> Option<T>,
         run_locally: impl Fn() -> F,
     ) -> Result<T> {
-        match self.forward_request(request).await.transpose()?.and_then(decode) {
-            Some(response) => Ok(response),
-            None => run_locally().await,
+        if let Some(response) = self.forward_request(request).await.transpose()?.and_then(decode) {
+            return Ok(response);
         }
+        let _permit = Box::pin(self.admit_own_read(request)).await?;
+        run_locally().await
+    }
+
+    /// Returns `None` for a forwarded read, which has its permit.
+    pub(crate) async fn admit_own_read(
+        &self,
+        request: &impl FollowerRead,
+    ) -> Result<Option<WorkPermit>> {
+        if self.is_follower {
+            return Ok(None);
+        }
+        let (branch, route) = request.get_route();
+        let Ok(branch) = self.get_branch(branch) else { return Ok(None) };
+        branch.admit_own_read(route.class).await
     }
 
     /// Like [`forward_request`](Self::forward_request), with the response decoded.

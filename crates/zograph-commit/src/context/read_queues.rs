@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use zograph_store::{
@@ -40,11 +41,23 @@ const MIN_SHARE: f64 = 0.04;
 /// CPU time than their answers, and the caches would not fill.
 const MIN_NORMAL_SHARE: f64 = 0.2;
 
-/// One queue for each [`ReadClass`](crate::ReadClass).
+/// The resource that a read mostly needs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadClass {
+    /// It computes, or waits for the store.
+    #[default]
+    Normal,
+    /// It asks for so many rows that its answer may have megabytes.
+    Large,
+    /// It waits for a commit.
+    LongPoll,
+}
+
+/// One queue for each [`ReadClass`].
 pub(crate) struct ReadQueues {
     pub(crate) normal: WorkQueue,
-    pub(crate) large: WorkQueue,
-    pub(crate) long_polls: WorkQueue,
+    large: WorkQueue,
+    long_polls: WorkQueue,
     /// The reads of `large` whose answers have turned out to be large.
     large_answers: WorkQueue,
     pools: ThreadPools,
@@ -85,6 +98,14 @@ impl ReadQueues {
                 delayed_count: 0,
             }),
         })
+    }
+
+    pub(crate) fn get_queue(&self, class: ReadClass) -> &WorkQueue {
+        match class {
+            ReadClass::Normal => &self.normal,
+            ReadClass::Large => &self.large,
+            ReadClass::LongPoll => &self.long_polls,
+        }
     }
 
     /// Whether the bounds are reduced, so that more replicas would only add work to busy machines.

@@ -63,6 +63,8 @@ pub(super) struct LoadMeter {
     branch_thread_time: Duration,
     /// Of the previous window.
     core_count: f64,
+    /// The replicas that the previous window has needed.
+    needed_count: usize,
 }
 
 /// What a window has shown.
@@ -79,12 +81,19 @@ impl LoadMeter {
         if is_recent { self.core_count } else { 0.0 }
     }
 
-    /// Records a read that ended while the branch had `version`. Returns the demand if a window ends.
+    /// Returns the previous window's.
+    pub(super) fn replace_needed_count(&mut self, count: usize) -> usize {
+        std::mem::replace(&mut self.needed_count, count)
+    }
+
+    /// Records a read that ended while the branch had `version`. Returns the demand if a window ends, which
+    /// takes half the time while the queue `is_full`, so that replicas are added before it refuses.
     pub(super) fn record_read(
         &mut self,
         evaluation_time: Duration,
         replica_count: u8,
         version: Option<u64>,
+        is_full: bool,
         read_cpu_time: impl Fn() -> Option<Duration>,
     ) -> Option<Demand> {
         let now = Instant::now();
@@ -95,7 +104,7 @@ impl LoadMeter {
         let (start, first_version, first_cpu_time) =
             *self.window.get_or_insert_with(|| (now, version, read_cpu_time()));
         let elapsed = now - start;
-        if elapsed < WINDOW {
+        if elapsed < WINDOW / if is_full { 2 } else { 1 } {
             return None;
         }
         let (cpu_time, thread_time) = (read_cpu_time(), std::mem::take(&mut self.thread_time));
@@ -145,8 +154,9 @@ mod tests {
             let (mut meter, mut demand) = (LoadMeter::default(), None);
             for _ in 0..=2000 / u32::from(replica_count) {
                 let evaluation_time = Duration::from_millis(2) - READ_OVERHEAD;
-                demand =
-                    meter.record_read(evaluation_time, replica_count, Some(1), || None).or(demand);
+                demand = meter
+                    .record_read(evaluation_time, replica_count, Some(1), false, || None)
+                    .or(demand);
                 advance(Duration::from_millis(replica_count.into())).await;
             }
             assert_eq!(demand, Some(Demand { core_count: 2.0, has_many_commits: false }));
@@ -160,7 +170,8 @@ mod tests {
             let read_cpu_time = || Some(start.elapsed() * cpu_percent / 100);
             for _ in 0..=2000 {
                 let evaluation_time = Duration::from_millis(2) - READ_OVERHEAD;
-                demand = meter.record_read(evaluation_time, 4, Some(1), read_cpu_time).or(demand);
+                demand =
+                    meter.record_read(evaluation_time, 4, Some(1), false, read_cpu_time).or(demand);
                 advance(Duration::from_millis(1)).await;
             }
             assert_eq!(demand.map(|it| it.core_count), Some(expected_core_count));

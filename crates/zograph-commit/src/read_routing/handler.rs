@@ -10,8 +10,8 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use zograph_store::{Phase, Priority, RequestTimer, WorkContext, WorkPermit};
 
-use super::demand::MIN_BUSY_COUNT;
-use super::messages::{ReadOutcome, ReadRequest, ReadResponse, ReplicaStatus};
+use super::demand::{Demand, MIN_BUSY_COUNT};
+use super::messages::{ReadOutcome, ReadRequest, ReadResponse, ReplicaStatus, ReplicaSummary};
 use super::{ReadClass, ReadRouter};
 use crate::{Counter, Error, ErrorCode, Result};
 
@@ -22,10 +22,7 @@ const MAX_ANSWER_BYTES: usize = 40 << 20;
 const SHORT_READ_TIME: Duration = Duration::from_millis(2);
 
 /// The share of a replica's threads that reads should take, which leaves room for bursts and failures.
-const TARGET_UTILIZATION: f64 = 0.4;
-
-/// One measurement at most doubles the number of replicas, or raises it to this.
-const MAX_FIRST_STEP_COUNT: usize = 4;
+const TARGET_UTILIZATION: f64 = 0.5;
 
 impl ReadRouter {
     /// Runs `read`, which `request` describes, unless this process is full.
@@ -63,15 +60,20 @@ impl ReadRouter {
 
     pub(crate) fn describe_replica(&self) -> ReplicaStatus {
         let core_count = self.load.lock().get_core_count();
+        let is_full = self.is_queue_full();
         ReplicaStatus {
             lease_s: self.replica_count.lock().get_lease_s(),
             version: self.view.get_version(),
             load_millicores: (core_count * 1000.0) as u32,
-            is_loaded: core_count > self.get_target_core_count()
-                || self.scope.context.read_queues.normal.count_waiting() > 0,
+            is_loaded: core_count > self.get_target_core_count() || is_full,
+            is_full,
             is_following: self.follower.is_following(),
             is_contended: self.scope.context.read_queues.is_contended(),
         }
+    }
+
+    fn is_queue_full(&self) -> bool {
+        self.scope.context.read_queues.normal.count_waiting() > 0
     }
 
     fn get_target_core_count(&self) -> f64 {
@@ -88,26 +90,38 @@ impl ReadRouter {
         }
     }
 
-    pub(super) fn record_load(&self, evaluation_time: Duration, replica_count: u8) {
-        let version = self.view.get_version();
+    pub(super) fn record_load(&self, evaluation_time: Duration, replicas: ReplicaSummary) {
+        let (version, is_full) = (self.view.get_version(), self.is_queue_full());
         let read_cpu_time = || self.scope.context.options.read_cpu_time.map(|read| read());
-        let demand =
-            self.load.lock().record_read(evaluation_time, replica_count, version, read_cpu_time);
+        let demand = self.load.lock().record_read(
+            evaluation_time,
+            replicas.count,
+            version,
+            is_full,
+            read_cpu_time,
+        );
         if let Some(demand) = demand {
-            let count = (demand.core_count / self.get_target_core_count()).ceil() as usize;
-            let min_count = if demand.has_many_commits { MIN_BUSY_COUNT } else { 1 };
-            self.require_count(count.max(min_count));
+            self.require_replicas(&demand, replicas.has_contention);
         }
     }
 
-    fn require_count(&self, count: usize) {
-        let is_contended = self.scope.context.read_queues.is_contended();
-        let mut replica_count = self.replica_count.lock();
-        let max_count = match is_contended {
-            true => MIN_BUSY_COUNT.max(replica_count.get_count()),
-            false => MAX_FIRST_STEP_COUNT.max(replica_count.get_count() * 2),
+    /// A new replica has empty caches, so it first takes more CPU time than it saves. None is added if a
+    /// present one lacks a processor, or for one window's peak that the queue has absorbed.
+    fn require_replicas(&self, demand: &Demand, has_contention: bool) {
+        let queues = &self.scope.context.read_queues;
+        let present_count = self.replica_count.lock().get_count().max(MIN_BUSY_COUNT);
+        let max_count = match has_contention || queues.is_contended() {
+            true => present_count,
+            false => present_count * 2,
         };
-        replica_count.require_count(count.min(max_count));
+        let count = (demand.core_count / self.get_target_core_count()).ceil() as usize;
+        let mut count = count.min(max_count);
+        let previous_count = self.load.lock().replace_needed_count(count);
+        if !self.is_queue_full() {
+            count = count.min(previous_count.max(present_count));
+        }
+        let min_count = if demand.has_many_commits { MIN_BUSY_COUNT } else { 1 };
+        self.replica_count.lock().require_count(count.max(min_count));
     }
 
     /// Waits for the permit of a read, or returns the outcome that declines it.
@@ -120,15 +134,10 @@ impl ReadRouter {
             return Err(ReadOutcome::Redirected);
         }
         let queues = &self.scope.context.read_queues;
-        let queue = match class {
-            ReadClass::Normal => &queues.normal,
-            ReadClass::Large => &queues.large,
-            ReadClass::LongPoll => &queues.long_polls,
-        };
-        queue.acquire(work, 1).await.map_err(|_| match queues.is_contended() {
-            true => ReadOutcome::Overloaded,
-            false => ReadOutcome::Finished(Err(self.create_overload_error())),
-        })
+        // A replica that is loading the branch admits no further read, and must notice contention too.
+        queues.sample_contention();
+        let permit = queues.get_queue(class).acquire(work, 1).await;
+        permit.map_err(|_| ReadOutcome::Full { is_contended: queues.is_contended() })
     }
 
     async fn run_read(
@@ -152,7 +161,7 @@ impl ReadRouter {
             ReadClass::Large => context.read_queues.run_large_read(task).await,
             _ => context.pools.reads.spawn(self.clone().run_short_read(task, timer.clone())).await,
         };
-        self.record_load(timer.read_times().get_duration(Phase::Evaluation), request.replica_count);
+        self.record_load(timer.read_times().get_duration(Phase::Evaluation), request.replicas);
         if !result.as_ref().is_err_and(|error| error.code.is_fault()) {
             self.scope.increment_counter(Counter::FollowerReads);
         }

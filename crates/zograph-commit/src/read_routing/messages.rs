@@ -63,9 +63,16 @@ pub(crate) struct ReadRequest {
     pub(super) known_head: Option<(Epoch, u64)>,
     /// A replica whose store lacks this sequence must not answer.
     pub(super) min_sequence: u64,
-    /// The replicas among which the sender divides its reads.
-    pub(super) replica_count: u8,
+    pub(super) replicas: ReplicaSummary,
     pub(super) lease_s: u8,
+}
+
+/// The replicas among which a sender divides its reads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ReplicaSummary {
+    pub(super) count: u8,
+    /// Whether the last response of any has said that its threads wait for a processor.
+    pub(super) has_contention: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,14 +93,15 @@ pub(crate) struct ReadResponse {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ReadOutcome {
-    /// A full replica fails with `Throttled`.
     Finished(Result<Bytes>),
     /// The sender must compute the answer itself.
     TooLarge,
     /// The process is the committer, and the branch is busy.
     Redirected,
-    /// The replica is full, and its machine has no idle core.
-    Overloaded,
+    /// The replica's queue is full. If `is_contended`, its machine has no idle core either.
+    Full {
+        is_contended: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,6 +113,8 @@ pub(crate) struct ReplicaStatus {
     pub(super) load_millicores: u32,
     /// Whether it has so much load that reads should ignore their affinity.
     pub(super) is_loaded: bool,
+    /// Whether reads wait in its queue.
+    pub(super) is_full: bool,
     pub(super) is_following: bool,
     /// Whether its threads wait for a processor.
     pub(super) is_contended: bool,

@@ -13,12 +13,12 @@ mod pacer;
 mod probes;
 mod roles;
 mod sender;
+mod shedding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use demand::{LoadMeter, ReplicaCount};
 pub(crate) use messages::{
@@ -28,7 +28,7 @@ use pacer::Pacer;
 pub use roles::BranchRoles;
 use sender::SenderState;
 
-use crate::context::BranchScope;
+use crate::context::{BranchScope, ReadClass};
 use crate::heads::HeadTracker;
 use crate::log::{LogFollower, View};
 use crate::peer::PeerClient;
@@ -45,18 +45,6 @@ pub struct ReadRoute {
     pub class: ReadClass,
     /// Whether the read costs so little that a second replica gets it too if the first is late.
     pub is_hedged: bool,
-}
-
-/// The resource that a read mostly needs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ReadClass {
-    /// It computes, or waits for the store.
-    #[default]
-    Normal,
-    /// It asks for so many rows that its answer may have megabytes.
-    Large,
-    /// It waits for a commit.
-    LongPoll,
 }
 
 /// One process's part in the reads of one branch, as a sender and as a replica.

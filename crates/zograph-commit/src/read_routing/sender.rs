@@ -11,12 +11,15 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
-use zograph_store::{Phase, Task, record_follower_times};
+use zograph_store::{ClientId, Phase, Task, WorkPermit, record_follower_times};
 
 use super::demand::MIN_BUSY_COUNT;
 use super::hedges::{HedgeDelays, MIN_HEDGE_DELAY};
-use super::messages::{ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse};
+use super::messages::{
+    ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse, ReplicaSummary,
+};
 use super::probes::{PROBE_INTERVAL, classify_failure};
+use super::shedding::LoadShedder;
 use super::{ReadClass, ReadRoute, ReadRouter};
 use crate::context::Health;
 use crate::format::{Epoch, Role};
@@ -52,7 +55,12 @@ pub(super) struct SenderState {
     idle_since: Option<Instant>,
     version: u64,
     loaded_process_ids: BTreeSet<u64>,
+    /// The replicas in whose queues reads wait.
+    full_process_ids: BTreeSet<u64>,
+    /// The replicas whose threads wait for a processor.
+    contended_process_ids: BTreeSet<u64>,
     hedge_delays: HedgeDelays,
+    shedder: LoadShedder,
     /// The last attempt to load the member list, and the time until which reads wait for the list.
     list_load: Option<Shared<Task<()>>>,
     list_deadline: Option<Instant>,
@@ -65,6 +73,8 @@ struct Attempts {
     /// The replicas that have responded without an answer.
     declined: Vec<Arc<Peer>>,
     refusal_count: usize,
+    has_full_replica: bool,
+    /// Whether a full one also lacked a processor.
     has_overloaded_replica: bool,
     fault_count: usize,
     last_error: Option<Error>,
@@ -72,6 +82,12 @@ struct Attempts {
 
 fn contains_peer(peers: &[Arc<Peer>], peer: &Peer) -> bool {
     peers.iter().any(|it| it.member().address == peer.member().address)
+}
+
+/// Returns the client of the current read if the [`LoadShedder`] counts reads of `class`. The others have
+/// queues of their own.
+fn find_shed_client(class: ReadClass) -> Option<ClientId> {
+    (class == ReadClass::Normal).then(|| WorkContext::get_current().client)
 }
 
 impl ReadRouter {
@@ -111,6 +127,16 @@ impl ReadRouter {
     pub(super) fn count_replicas(&self) -> usize {
         let is_busy = self.is_busy_committer() || self.sender.lock().is_branch_busy;
         self.replica_count.lock().get_count().max(if is_busy { MIN_BUSY_COUNT } else { 1 })
+    }
+
+    fn describe_replicas(&self) -> ReplicaSummary {
+        let count = self.count_replicas();
+        let has_contention = !self.sender.lock().contended_process_ids.is_empty() && {
+            let (replicas, sender) = (self.list_replicas(), self.sender.lock());
+            let mut process_ids = replicas.iter().take(count).map(|it| it.member().process_id);
+            process_ids.any(|id| sender.contended_process_ids.contains(&id))
+        };
+        ReplicaSummary { count: count as u8, has_contention }
     }
 
     /// Lists the members that answer reads in rank order, and then a spare, which only answers while
@@ -161,11 +187,16 @@ impl ReadRouter {
     /// Lists the replicas that a read with `route` may still use after `attempts`, in order.
     fn list_candidates(&self, route: ReadRoute, attempts: &Attempts) -> Vec<Arc<Peer>> {
         let mut replicas = self.order_replicas(route);
-        // A refusal takes nearly as much CPU time as an answer, so a second must be unlikely.
-        if attempts.has_overloaded_replica {
-            replicas.truncate(self.count_replicas());
-            let loaded_process_ids = &self.sender.lock().loaded_process_ids;
-            replicas.retain(|peer| !loaded_process_ids.contains(&peer.member().process_id));
+        if attempts.has_full_replica {
+            let (count, sender) = (self.count_replicas(), self.sender.lock());
+            let is_full =
+                |peer: &Arc<Peer>| sender.full_process_ids.contains(&peer.member().process_id);
+            // A refusal takes nearly as much CPU time as an answer, so a second must be unlikely.
+            if attempts.has_overloaded_replica {
+                replicas.truncate(count);
+                replicas.retain(|peer| !is_full(peer));
+            }
+            replicas.sort_by_key(is_full);
         }
         replicas.retain(|peer| !contains_peer(&attempts.declined, peer));
         replicas
@@ -176,6 +207,10 @@ impl ReadRouter {
         route: ReadRoute,
         payload: Bytes,
     ) -> Result<Option<Bytes>> {
+        let (client, runtime) = (find_shed_client(route.class), self.scope.runtime());
+        if client.is_some_and(|it| !self.sender.lock().shedder.admit_read(it, runtime)) {
+            return self.abandon_read(Some(self.create_backoff_error(client)));
+        }
         // Long polls all end at a commit, and their clients send the next only after that.
         if route.class != ReadClass::LongPoll && self.pacer.admit_read().await.is_err() {
             return self.abandon_read(Some(self.create_overload_error()));
@@ -197,7 +232,7 @@ impl ReadRouter {
                             self.scope.increment_counter(Counter::FailedForwards);
                         }
                         self.begin_read();
-                        self.record_load(Duration::ZERO, self.count_replicas() as u8);
+                        self.record_load(Duration::ZERO, self.describe_replicas());
                         return Ok(None);
                     }
                     Some(peer) => {
@@ -233,12 +268,14 @@ impl ReadRouter {
                 }
                 Ok(ReadOutcome::Finished(result)) => {
                     self.scope.increment_counter(Counter::ForwardedReads);
+                    client.inspect(|it| self.sender.lock().shedder.record_answer(*it));
                     self.scope.context.replica_health.lock().record_answer(&peer);
                     self.start_due_store_check();
                     return result.map(Some);
                 }
-                Ok(ReadOutcome::Overloaded) => {
-                    attempts.has_overloaded_replica = true;
+                Ok(ReadOutcome::Full { is_contended }) => {
+                    attempts.has_overloaded_replica |= is_contended;
+                    attempts.has_full_replica = true;
                     attempts.record_fault(
                         peer,
                         self.create_overload_error(),
@@ -250,7 +287,11 @@ impl ReadRouter {
                 Err(_) => attempts.fault_count += 1,
             }
         }
-        self.abandon_read(attempts.last_error)
+        let error = attempts.last_error.map(|error| match error.code {
+            ErrorCode::Throttled if attempts.has_full_replica => self.record_refusal(client),
+            _ => error,
+        });
+        self.abandon_read(error)
     }
 
     /// Whether a read that began at `start` waits for the servers that have started with this one. After
@@ -325,6 +366,31 @@ impl ReadRouter {
         Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
     }
 
+    /// Waits for the permit of a read of `class` that this process runs for its own client.
+    pub(crate) async fn admit_own_read(&self, class: ReadClass) -> Result<Option<WorkPermit>> {
+        let client = find_shed_client(class);
+        let Ok(permit) = self.scope.context.acquire_read_permit(class).await else {
+            self.scope.increment_counter(Counter::RefusedReads);
+            return Err(self.record_refusal(client));
+        };
+        client.inspect(|it| self.sender.lock().shedder.record_answer(*it));
+        Ok(permit)
+    }
+
+    /// Records that a full queue has refused a read of `client`, and returns its error.
+    fn record_refusal(&self, client: Option<ClientId>) -> Error {
+        client.inspect(|it| self.sender.lock().shedder.record_refusal(*it));
+        self.create_backoff_error(client)
+    }
+
+    /// Returns the overload error, with the delay after which `client` should resend the read.
+    fn create_backoff_error(&self, client: Option<ClientId>) -> Error {
+        let runtime = self.scope.runtime();
+        let delay_s =
+            client.map_or(1, |it| self.sender.lock().shedder.compute_retry_after_s(it, runtime));
+        self.create_overload_error().with_details(serde_json::json!({"retry_after_s": delay_s}))
+    }
+
     /// Returns `peer`, and its outcome or what the failure of the call says about it. The store of a
     /// replica whose head is not advancing may be a copy, so its answer must be as new as the head in
     /// a second process's store.
@@ -388,7 +454,7 @@ impl ReadRouter {
             client: WorkContext::get_current().client,
             known_head: self.heads.get_latest().map(|it| (it.head.epoch, it.head.sequence)),
             min_sequence: self.heads.guard.get_min_sequence(),
-            replica_count: self.count_replicas() as u8,
+            replicas: self.describe_replicas(),
             lease_s,
         };
         let priority =
@@ -438,10 +504,13 @@ impl ReadRouter {
         sender.is_advancing = is_advancing;
         sender.idle_since = (!is_advancing).then(|| sender.idle_since.unwrap_or_else(Instant::now));
         sender.version = status.version.unwrap_or(sender.version);
-        match status.is_loaded {
-            true => sender.loaded_process_ids.insert(peer.member().process_id),
-            false => sender.loaded_process_ids.remove(&peer.member().process_id),
+        let update_set = |process_ids: &mut BTreeSet<u64>, is_member| match is_member {
+            true => process_ids.insert(peer.member().process_id),
+            false => process_ids.remove(&peer.member().process_id),
         };
+        update_set(&mut sender.loaded_process_ids, status.is_loaded);
+        update_set(&mut sender.full_process_ids, status.is_full);
+        update_set(&mut sender.contended_process_ids, status.is_contended);
         if route.is_hedged {
             let has_spare_capacity =
                 matches!(outcome, ReadOutcome::Finished(Ok(_))) && !status.is_contended;

@@ -81,17 +81,35 @@ pub fn get_status_code(code: ErrorCode) -> StatusCode {
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         let status = get_status_code(self.0.code);
-        let mut response = (status, axum::Json(ErrorResponse::from(&self.0))).into_response();
-        let (name, value) = match status {
+        let body = ErrorResponse::from(&self.0);
+        let header = match status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                (Some(header::RETRY_AFTER), "1")
+                let delay_s = body.error.details["retry_after_s"].as_u64().unwrap_or(1);
+                Some((header::RETRY_AFTER, delay_s.into()))
             }
-            StatusCode::UNAUTHORIZED => (Some(header::WWW_AUTHENTICATE), "Bearer"),
-            _ => (None, ""),
+            StatusCode::UNAUTHORIZED => {
+                Some((header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
+            }
+            _ => None,
         };
-        response.headers_mut().extend(name.map(|name| (name, HeaderValue::from_static(value))));
+        let mut response = (status, axum::Json(body)).into_response();
+        response.headers_mut().extend(header);
         // The pipeline logs and counts the error.
         response.extensions_mut().insert(self.0);
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_after_is_that_of_the_error_or_one_second() {
+        let error = Error::new(ErrorCode::Throttled, "too many reads");
+        let delayed = error.clone().with_details(serde_json::json!({"retry_after_s": 7}));
+        for (error, expected) in [(error, "1"), (delayed, "7")] {
+            assert_eq!(ApiError(error).into_response().headers()[header::RETRY_AFTER], expected);
+        }
     }
 }

@@ -131,20 +131,13 @@ fn latency_is_normal_soon_after_a_brownout() {
 }
 
 #[test]
-#[should_panic(expected = "only known limits are missed")]
 fn latency_is_normal_soon_after_a_restart_under_reads() {
-    check_known_issue(RestartUnderReads, false, 8, &["p90 of Lookup in", "p100 of Commit in"]);
+    check_eight_seeds(RestartUnderReads);
 }
 
 #[test]
 fn latency_is_normal_if_reads_rise_gradually_after_a_restart() {
-    check_control(RestartUnderReads);
-}
-
-#[test]
-#[should_panic(expected = "only known limits are missed")]
-fn lookups_are_fast_with_every_seed_if_they_rise_gradually_after_a_restart() {
-    check_known_issue(RestartUnderReads, true, 8, &["p90 of Lookup in"]);
+    assert_eq!(list_missed_limits(RestartUnderReads, true, 0..8), [""; 0]);
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod merge_names;
 mod merges;
 mod model_check;
 mod purges;
+mod read_queues;
 mod recovery;
 mod refusals;
 mod replicas;

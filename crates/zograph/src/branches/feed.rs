@@ -36,6 +36,9 @@ const MAX_COMMIT_COUNT: usize = 10_000;
 /// A filtered long poll ends once the commits that it lists without a change have this size.
 const MAX_UNMATCHED_COMMIT_BYTES: usize = 4 << 20;
 
+/// A page with more rows or commits waits for the permit of a large read.
+const MAX_SMALL_PAGE_LENGTH: usize = 256;
+
 /// The most keys of one table and commit whose old rows are read ahead.
 const MAX_PREFETCHED_KEY_COUNT: usize = 512;
 
@@ -159,6 +162,13 @@ impl Database {
                 format!("branch {:?} was deleted at version {}", request.branch, position.version);
             return Err(Error::new(ErrorCode::NotFound, message));
         }
+        // A reader that is far behind is refused before its commits are loaded.
+        let may_be_large = limit > MAX_SMALL_PAGE_LENGTH;
+        let far_version = position.version.saturating_add(MAX_SMALL_PAGE_LENGTH as u64);
+        let mut permit = None;
+        if may_be_large && branch.is_known_readable(Some(far_version)) {
+            permit = branch.admit_large_read().await?;
+        }
         let mut commits = loop {
             let (version, count) = (position.version, limit.min(MAX_COMMIT_COUNT));
             // A first page waits for one segment only; its reader may need no more.
@@ -179,6 +189,12 @@ impl Database {
             is_in_page
         };
         let expected_count = commits.iter().take_while(is_in_page).count();
+        let is_large = row_count.max(expected_count) > MAX_SMALL_PAGE_LENGTH
+            || commits[..expected_count].iter().any(|it| !it.bulk_edits.is_empty());
+        let _permit = match permit {
+            None if may_be_large && is_large => branch.admit_large_read().await?,
+            permit => permit,
+        };
         if let Some(last) = commits[..expected_count].last() {
             let length = estimate_read_length(expected_count, request.cursor.is_some());
             branch.prefetch_commits(last.entry.version, position.version + length);

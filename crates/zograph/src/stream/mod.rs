@@ -145,7 +145,14 @@ impl Database {
                 chunks: stream::iter([Ok(answer)]).boxed(),
                 error_encoder: None,
             }),
-            _ => encode_rows(self.start_query_stream(&mut request).await?, &request).await,
+            answer => {
+                // The permit covers the first batch. The client sets the pace of the others.
+                let _permit = match answer {
+                    Some(_) => self.get_branch(&request.branch)?.admit_large_read().await?,
+                    None => self.admit_own_read(&request).await?,
+                };
+                encode_rows(self.start_query_stream(&mut request).await?, &request).await
+            }
         }
     }
 

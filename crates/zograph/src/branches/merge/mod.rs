@@ -233,6 +233,10 @@ impl Merge {
     ) -> Result<MergeResponse> {
         self.options.validate()?;
         let (database, cursor) = (&self.database, cursor.as_deref());
+        let _permit = match self.is_dry_run {
+            true => database.get_branch(&self.options.branch)?.admit_large_read().await?,
+            false => None,
+        };
         self.page =
             ConflictPage::from_request(database, &self.options, limit, cursor, self.is_dry_run)
                 .await?;

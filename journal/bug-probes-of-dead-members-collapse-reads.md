@@ -29,8 +29,8 @@ The last two were not kept.
 
 **Cost.** A member whose route refused connections for a while is used again up to 8 s after its return, instead of 0.5 s. One that was silent, or has restarted, is not affected.
 
-**Open.** With the fix, five of eight seeds met all limits after a restart. In the others, lookups were still slow or refused after 10 s, and in one the slowest commit took 7.9 s.
-The p90 of commits was under 200 ms with all eight. With a gradual rise, one seed had a lookup p90 of 363 ms. The remaining cause is probably cold replicas that share a core with each other or the committer. Real processes were not measured.
+**Left open.** With the fix, five of eight seeds met all limits after a restart. In the others, lookups were still slow or refused after 10 s, and in one the slowest commit took 7.9 s.
+The p90 of commits was under 200 ms with all eight. With a gradual rise, one seed had a lookup p90 of 363 ms. The remaining cause was [further replicas with empty caches](bug-new-replicas-collapse-reads.md).
 
 **Tests.** `members_that_refuse_calls_are_probed_with_a_backoff_until_they_answer`, `the_capacity_falls_to_a_fifth_while_threads_wait_for_a_processor_and_then_recovers`,
 `latency_is_normal_if_reads_rise_gradually_after_a_restart`.

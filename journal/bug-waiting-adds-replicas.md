@@ -23,9 +23,9 @@ Each cell has the times that a server began to follow the log, and the commit p5
 | Both, one replica for a refused read, and a sender refuses in proportion to its refusals | 5, 12.1; 6, 8.3 | 5, 11.0 |
 | Before, with 4 servers | 7, 7.2 | 7, 0.3 |
 
-**Open.** The replicas no longer multiply, but commits are still slow, also with two replicas. The load generator shares those cores, and its own lag had a p50 of 0.7 to 10 s in the runs with 16 servers.
+**Left open.** The replicas no longer multiplied, but [commits were still slow](bug-refused-reads-fill-cores.md), also with two replicas. The load generator shares those cores, and its own lag had a p50 of 0.7 to 10 s in the runs with 16 servers.
 These runs preceded the changes of the commit queue. The request threads of all servers together take the cores from the committer, and nothing gives its threads priority.
 
-**Cost.** A step in the reads adds replicas after 0.5 s of measured load, not at the first queue.
+**Cost.** A step in the reads adds replicas after 0.25 s of measured load, not at the first queue.
 
 **Test.** `the_waits_of_threads_for_a_processor_are_no_load`.

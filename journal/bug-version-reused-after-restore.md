@@ -27,6 +27,8 @@ of that version has format 3.
 format too: it has the same bytes for both commits, so accepting the right one means accepting the other. For a cursor of 0.1.0 inside a commit, only the
 commit before is checked.
 
+**Possible fix for the fork, not tried.** Every release keeps a pin while the fork or merge that took it is retained. Until then a missing pin needs no tolerance of 10 s.
+
 Refusing every cursor without an ID was tried. It fails `a_cursor_from_before_the_upgrade_stays_valid`: the upgrade promises that feed cursors stay valid, and a
 reader that starts again from its last version skips the same commit.
 

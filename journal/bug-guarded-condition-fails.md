@@ -15,7 +15,8 @@ A statement has one plan for each set of annotated parameters.
 A function or operator that takes a property with different types in different tables is fallible too.
 
 **Tried and undone.** Taking every operand of unknown static type for a possible date made a subquery with `toLower(x.name) = $name` wait for the conditions before it,
-and a query went from 0.3 s to its time limit.
+and a query went from 0.3 s to its time limit. So did the next version, as a model tester found, for a variable in a statement with an unrelated date. A condition with a subquery now ignores
+what is only assumed of variables and of mixed types, so its error can still escape a guard on a later node, as the manual says.
 
 **Cost.** A deferred condition is evaluated again for each match. A fallible subquery that is written after a condition on a later node runs for each match of that node.
 

@@ -7,7 +7,8 @@
 **Cause.** An error ended only the input of its own line.
 
 **Fix.** After `BEGIN` the shell runs no statement until `COMMIT`, `ROLLBACK` or Ctrl-C. Another model tester ended a block with `COMMIT AND CHAIN`, and with a `COMMIT` whose
-missing semicolon joined it to the next `BEGIN`. So only a statement with no further word ends one.
+missing semicolon joined it to the next `BEGIN`. So only a statement with no further word ends one. A third hid `BEGIN` behind invalid text, so the last line of a
+failed statement, and the input that an error discards, can start a block too.
 
 **Alternative.** Discarding the unread input would miss the part of a long paste that has not arrived.
 

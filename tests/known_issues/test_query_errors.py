@@ -105,6 +105,7 @@ async def test_subquery_with_string_parameter_runs_before_the_other_hops(cluster
     [
         ("STRING", "'X'", "toLower(n.value) = 'x'"),
         ("STRING", "'x'", "size(coalesce(n['value'], '')) = 1"),
+        ("STRING", "'x'", "toLower(properties(n).value) = toLower(n {.*}.value)"),
         ("BOOLEAN", "true", "n.value"),
         ("BOOLEAN", "false", "NOT n.value"),
         ("INT64[]", "[7]", "7 IN n.value"),
@@ -113,6 +114,11 @@ async def test_subquery_with_string_parameter_runs_before_the_other_hops(cluster
     ],
 )
 async def test_type_error_of_another_table_is_guarded(cluster, column_type, value, condition):
+    await check_guard(cluster, column_type, value, f"e.is_note AND {condition}")
+
+
+async def check_guard(cluster, column_type, value, conditions):
+    """Only one of a note with `value` and a score of 1 meets the first of `conditions`."""
     server = await create_directories(cluster)
     await run_queries(
         server,
@@ -122,10 +128,39 @@ async def test_type_error_of_another_table_is_guarded(cluster, column_type, valu
         f"MATCH (f:File {{id: 1}}) CREATE (:Note {{id: 5, value: {value}}})"
         "-[:About {is_note: true}]->(f)<-[:About {is_note: false}]-(:Score {id: 5, value: 1})",
     )
-    query = (
-        f"MATCH (n:Note|Score {{id: 5}})-[e]->() WHERE e.is_note AND {condition} RETURN count(*)"
-    )
+    query = f"MATCH (n:Note|Score {{id: 5}})-[e]->() WHERE {conditions} RETURN count(*)"
     assert (await server.require_success("POST", "/v1/query", query=query))["rows"] == [[1]]
+
+
+@pytest.mark.parametrize(
+    ("column_type", "value", "condition"),
+    [
+        ("STRING", "'x'", "n.value % 2 = 1"),
+        ("INT64[]", "[7]", "toString(n.value) = '1'"),
+        ("DATE", "'2024-01-01'", "(n.value > 'a') IS NULL"),
+    ],
+)
+async def test_operation_that_refuses_one_type_is_guarded(cluster, column_type, value, condition):
+    await check_guard(cluster, column_type, value, f"NOT e.is_note AND {condition}")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "EXISTS { (d)-->(x) WHERE toString(x.id) = name }",
+        "EXISTS { (e:Directory) WHERE toLower(e[$key]) = $key }",
+        "(EXISTS { (d)-->() } OR toLower(d.text) = name)",
+    ],
+)
+async def test_subquery_does_not_wait_because_of_an_unrelated_type(cluster, condition):
+    server = await create_directories(cluster)
+    query = (
+        "EXPLAIN UNWIND $names AS name MATCH (d:Directory {id: 1})-[:Contains]->(f:File) "
+        f"WHERE d.created < '2025-01-01' AND f.is_dated AND {condition} RETURN f"
+    )
+    fields = {"query": query, "parameters": {"names": ["a"], "key": "text"}}
+    plan = str((await server.require_success("POST", "/v1/query", **fields))["rows"])
+    assert plan.index("EXISTS") < plan.index("is_dated"), plan
 
 
 async def test_condition_fails_for_match_that_meets_its_guard(cluster):

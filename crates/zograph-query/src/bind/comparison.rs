@@ -69,9 +69,11 @@ impl Binder<'_> {
         })
     }
 
-    /// Returns whether a table of `subject` has a column of a string-encoded type.
-    pub(super) fn has_encoded_column(&self, subject: &Type) -> bool {
-        self.list_column_types(subject, None).into_iter().any(is_string_encoded)
+    /// Records in `map`, which has all properties of `subject`, what their types may be.
+    pub(super) fn add_column_types(&self, map: Expression, subject: &Type) -> Expression {
+        let has_encoded = self.list_column_types(subject, None).into_iter().any(is_string_encoded);
+        let has_several_tables = self.list_possible_tables(subject).len() > 1;
+        map.with_encoded_values(has_encoded).with_mixed_types(has_several_tables)
     }
 
     /// Records each parameter among the `operands` of a comparison whose neighbor is a column.

@@ -31,16 +31,19 @@ impl Binder<'_> {
         check_expression_depth(self.expression_depth, expression.span)?;
         let bound = self.bind_expression_kind(expression)?;
         self.expression_depth -= 1;
-        let may_hold_encoded = match &bound.kind {
-            Kind::Subquery(..) => self.has_encoded_value,
-            Kind::Strict(Operation::Call(_)) if bound.is_call("properties") => {
-                self.has_encoded_column(&bound.operands[0].value_type)
+        let mut bound = match &bound.kind {
+            Kind::Subquery(..) => bound.with_encoded_values(self.has_encoded_value),
+            _ if bound.is_call("properties") => {
+                let subject = bound.operands[0].value_type.clone();
+                self.add_column_types(bound, &subject)
             }
-            _ => false,
+            _ => bound,
         };
-        let bound = bound.with_encoded_values(may_hold_encoded);
         self.has_encoded_value |= bound.may_hold_encoded;
         self.has_mixed_value |= bound.has_mixed_types;
+        if self.subquery_depth == Some(self.expression_depth) {
+            bound.clear_assumed_types();
+        }
         Ok(bound)
     }
 
@@ -234,8 +237,8 @@ impl Binder<'_> {
             operands,
             Type::Map,
             span,
-        )
-        .with_encoded_values(includes_all && self.has_encoded_column(&subject.value_type));
+        );
+        let map = if includes_all { self.add_column_types(map, &subject.value_type) } else { map };
         Ok(Expression::new(Kind::Let(local.slot), vec![subject, map], Type::Map, span))
     }
 

@@ -70,6 +70,8 @@ struct Binder<'a> {
     /// The latest `rand()` call.
     random_call: Option<Expression>,
     expression_depth: usize,
+    /// In a subquery of an expression, the `expression_depth` of its clauses.
+    subquery_depth: Option<usize>,
     /// The operators of the pipelines that are being bound, nested ones included.
     pipeline_depth: usize,
     has_delete: bool,
@@ -101,6 +103,7 @@ pub(crate) fn bind_plan(
         read_slots: Vec::new(),
         random_call: None,
         expression_depth: 0,
+        subquery_depth: None,
         pipeline_depth: 0,
         has_delete: false,
         has_encoded_value: false,

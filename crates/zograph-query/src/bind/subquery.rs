@@ -28,8 +28,10 @@ impl Binder<'_> {
         let (aggregation, random_call) = (self.aggregation.take(), self.random_call.take());
         let (first_own_slot, first_read) = (self.allocator.slots.len(), self.read_slots.len());
         self.expression_depth += SUBQUERY_DEPTH;
+        let outer_depth = self.subquery_depth.replace(self.expression_depth);
         let mut query = bind(self)?;
         self.expression_depth -= SUBQUERY_DEPTH;
+        self.subquery_depth = outer_depth;
         let mut slots: Vec<_> = self.read_slots[first_read..]
             .iter()
             .copied()

@@ -95,18 +95,34 @@ pub(crate) enum Operation {
 
 impl Expression {
     pub(crate) fn new(kind: Kind, operands: Vec<Self>, value_type: Type, span: Span) -> Self {
-        let is_source =
-            match &kind {
-                Kind::Strict(Operation::Call(function)) => {
-                    function.returns_encoded_value(operands.len())
-                }
-                _ => false,
-            } || value_type.get_column_class().is_some_and(|it| it != ColumnClass::String);
-        let may_hold_encoded = is_source || operands.iter().any(|it| it.may_hold_encoded);
         let is_mixed = operands.iter().any(|it| it.has_mixed_types);
-        Self { kind, operands, value_type, may_hold_encoded: false, has_mixed_types: false, span }
-            .with_encoded_values(may_hold_encoded)
-            .with_mixed_types(is_mixed)
+        let expression = Self {
+            kind,
+            operands,
+            value_type,
+            may_hold_encoded: false,
+            has_mixed_types: false,
+            span,
+        };
+        let may_hold_encoded = expression.has_encoded_source();
+        expression.with_encoded_values(may_hold_encoded).with_mixed_types(is_mixed)
+    }
+
+    /// Returns whether the column, the function or an operand of this expression gives string-encoded values.
+    fn has_encoded_source(&self) -> bool {
+        matches!(self.kind, Kind::Strict(Operation::Call(it)) if it.returns_encoded_value(self.operands.len()))
+            || self.value_type.get_column_class().is_some_and(|it| it != ColumnClass::String)
+            || self.operands.iter().any(|it| it.may_hold_encoded)
+    }
+
+    /// Keeps only the string-encoded values whose source is in the expression itself, and no mixed types.
+    ///
+    /// A fallible subquery runs once for each match, which is too costly for a mere possibility.
+    pub(crate) fn clear_assumed_types(&mut self) {
+        self.operands.iter_mut().for_each(Self::clear_assumed_types);
+        self.has_mixed_types = false;
+        self.may_hold_encoded &=
+            matches!(self.kind, Kind::Parameter(_)) || self.has_encoded_source();
     }
 
     /// With `is_possible`, records that the value's type may vary by row, unless it has a static type.

@@ -78,6 +78,7 @@ fn create_editor(history: FileHistory) -> Result<Editor<TabInserter, FileHistory
     Ok(editor)
 }
 
+#[derive(Clone, Copy)]
 enum Step<'a> {
     Command(&'a str),
     Statement(&'a str),
@@ -102,9 +103,13 @@ fn split_steps(input: &str) -> Option<Vec<Step<'_>>> {
     remainder.is_empty().then_some(steps)
 }
 
-/// Returns the first three words of a statement or a command, in upper case, without SQL comments.
+/// Returns the first three words of a statement or a command, in upper case, without comments.
 fn list_leading_words(text: &str) -> Vec<String> {
-    let lines = text.lines().filter_map(|line| line.split("--").next());
+    let mut parts = text.split("/*");
+    let first_part = parts.next();
+    let parts =
+        first_part.into_iter().chain(parts.filter_map(|part| Some(part.split_once("*/")?.1)));
+    let lines = parts.flat_map(str::lines).filter_map(|line| line.split("--").next());
     let words = lines.flat_map(|line| line.split(|it: char| !it.is_alphanumeric()));
     words.filter(|word| !word.is_empty()).take(3).map(str::to_uppercase).collect()
 }
@@ -174,7 +179,8 @@ pub(super) async fn run_shell(
         if editor.add_history_entry(input.trim())? {
             let _ = history_path.as_ref().map(|path| editor.append_history(path));
         }
-        for step in steps {
+        let mut steps = steps.into_iter();
+        while let Some(step) = steps.next() {
             let result = match step {
                 Step::Command(":quit" | ":exit") => return Ok(()),
                 Step::Command(text) | Step::Statement(text)
@@ -199,6 +205,16 @@ pub(super) async fn run_shell(
             if shell.interrupts.recv().now_or_never().is_some() {
                 print_notice("interrupted; any remaining input was not run");
                 shell.is_interrupted = true;
+            }
+            if result.is_err() && !shell.is_interrupted {
+                // The failed and the discarded input may start a block that later input continues.
+                for Step::Command(text) | Step::Statement(text) in
+                    [step].into_iter().chain(steps.by_ref())
+                {
+                    let last_line = text.lines().next_back().unwrap_or_default();
+                    _ = shell.skip_transaction_block(text)
+                        || shell.skip_transaction_block(last_line);
+                }
             }
             if result.is_err() || shell.is_interrupted {
                 break;

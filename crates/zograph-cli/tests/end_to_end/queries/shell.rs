@@ -154,7 +154,9 @@ async fn no_statement_between_begin_and_commit_is_run() {
         ("-- comment\rBEGIN;\rROLLBACK TO SAVEPOINT a;", "ROLLBACK;"),
         ("BEGIN\rRETURN 1;\rCOMMIT\rBEGIN\rRETURN 2;", "COMMIT WORK;"),
         ("BEGIN/*comment*/;\rCOMMIT AND CHAIN;", "END;"),
-        ("\u{feff}BEGIN;", "COMMIT;"),
+        ("\u{feff}BEGIN;", "COMMIT /* done */;"),
+        ("# Adds a file\rBEGIN;", "ROLLBACK;"),
+        ("RETURN misspelled; BEGIN;", "ROLLBACK;"),
     ] {
         let (cluster, mut terminal) = start_shell_with_table().await;
         let [first, second] = ["a", "b"].map(|path| format!("CREATE (:File {{path: '{path}'}});"));

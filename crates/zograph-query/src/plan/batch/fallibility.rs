@@ -47,14 +47,16 @@ fn can_comparison_fail(coercion: Coercion, is_constant: impl Fn(usize) -> bool) 
 
 /// Returns whether `expression` may refuse the type of an operand in only some rows.
 fn can_refuse_type(expression: &Expression) -> bool {
-    use Operation::{Binary, Chain, IsNull, List, Map};
+    use BinaryOperator::{Contains, EndsWith, Equal, In, NotEqual, StartsWith};
+    use Operation::{Binary, IsNull, List, Map};
     let operands = match &expression.kind {
-        Kind::Strict(Binary(BinaryOperator::In)) => &expression.operands[1..],
-        Kind::Strict(Binary(
-            BinaryOperator::Xor | BinaryOperator::Concat | BinaryOperator::Power,
-        )) => &expression.operands[..],
-        Kind::Strict(Operation::Call(function)) if function.name == "toString" => &[],
-        Kind::Strict(Binary(_) | Chain(_) | IsNull { .. } | List | Map(_))
+        Kind::Strict(Binary(In)) => &expression.operands[1..],
+        Kind::Strict(
+            Binary(Equal | NotEqual | StartsWith | EndsWith | Contains)
+            | IsNull { .. }
+            | List
+            | Map(_),
+        )
         | Kind::Coalesce
         | Kind::Subquery(..) => &[],
         _ => &expression.operands[..],

@@ -27,7 +27,7 @@ pub(crate) fn plan_pattern(
         catalog,
         unbound: nodes.chain(links).chain(pattern.paths.iter().map(|path| path.slot)).collect(),
         planned_links: Vec::new(),
-        predicates: pattern.predicates.iter().cloned().map(Some).collect(),
+        predicates: pattern.predicates.iter().cloned().map(prepare_predicate).map(Some).collect(),
         has_choice: false,
         id: allocator.operator_count,
         deferred_predicates: Vec::new(),
@@ -334,6 +334,13 @@ impl Planner<'_> {
         }
         candidates
     }
+}
+
+fn prepare_predicate(mut predicate: Expression) -> Expression {
+    if is_evaluated_once(&predicate) {
+        predicate.clear_assumed_types();
+    }
+    predicate
 }
 
 /// Returns whether `predicate` is too costly or too unstable for the second evaluation of a deferral.

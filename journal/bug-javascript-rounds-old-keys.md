@@ -12,7 +12,7 @@ request. Other clients, and integers that are near no key, are unaffected.
 
 **Failed attempt.** The first version read digits in every string, and scanned edges only if the first page had an old key. A model tester had a
 write ID refused, and changed the wrong edge behind 1,100 new ones. The second scanned the edges for any mention of `_id`, so a write of a time
-in nanoseconds took 15 s. The third skipped that scan for every `toInteger` and `toString`, also of the rounded number; now only a string of digits is exempt.
+in nanoseconds took 15 s. The third skipped that scan for every `toInteger` and `toString`, also of the rounded number; the fourth for neither if the argument was a variable. Now the scan is skipped unless the request has no key as text, or converts a field that holds such a number.
 
 **What remains.** Only the latest version and 256 integers of a request are examined, and no edges behind 65,536 with new keys. Edges are not examined for a computed property name, or if the statement turns the number into text without `toString`.
 A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys

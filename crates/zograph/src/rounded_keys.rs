@@ -75,27 +75,38 @@ pub struct RoundedIntegers {
 }
 
 /// Returns whether `statement` may compare the `_id` of an edge with a number. That excludes
-/// `toString(e._id)` if nothing else is converted, and `_id = toInteger($name)` if `is_text(name)`.
-fn uses_edge_key_as_number(statement: &str, is_text: impl Fn(&[u8]) -> bool) -> bool {
+/// `toString(e._id)`, and with `has_text_key` also `_id = toInteger(...)`, unless it converts a number
+/// or one of the `number_fields`.
+fn uses_edge_key_as_number(
+    statement: &str,
+    has_text_key: bool,
+    number_fields: &BTreeSet<&[u8]>,
+) -> bool {
     let mut tokens = Vec::new();
     visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
-    let is_call = |index: usize, name: &str| {
-        tokens.get(index).is_some_and(|token| token.eq_ignore_ascii_case(name.as_bytes()))
+    let has_token = |index: usize, is_match: &dyn Fn(&[u8]) -> bool| {
+        tokens.get(index).is_some_and(|it| is_match(it))
     };
-    let is_key = |index: usize| {
-        tokens.get(index).is_some_and(|token| remove_quotes(token) == GENERATED_KEY.as_bytes())
-    };
-    let converts_only_keys =
-        (0..tokens.len()).all(|index| !is_call(index, "toString") || is_key(index + 2));
+    let is_call =
+        |index, name: &str| has_token(index, &|it| it.eq_ignore_ascii_case(name.as_bytes()));
+    let is_key = |index| has_token(index, &|it| remove_quotes(it) == GENERATED_KEY.as_bytes());
+    let is_number =
+        |it: &[u8]| number_fields.contains(it) || it.first().is_some_and(u8::is_ascii_digit);
+    let converts_number =
+        |index| has_token(index + 1, &is_number) || has_token(index + 2, &is_number);
+    let formats_number = (0..tokens.len()).any(|it| is_call(it, "toString") && converts_number(it));
     let is_exact = |index: usize| {
-        let is_text =
-            |token: &&[u8]| token.len() > 2 && remove_quotes(token) != *token || is_text(token);
-        converts_only_keys
-            && is_call(index.wrapping_sub(2), "toString")
-            && !is_call(index.wrapping_sub(3), "toInteger")
-            || is_call(index + 1, "toInteger") && tokens.get(index + 2).is_some_and(is_text)
+        let is_formatted = is_call(index.wrapping_sub(2), "toString")
+            && !is_call(index.wrapping_sub(3), "toInteger");
+        let is_text = has_text_key || has_token(index + 2, &|it| remove_quotes(it) != it);
+        is_formatted && !formats_number
+            || is_call(index + 1, "toInteger") && is_text && !converts_number(index + 1)
     };
     statement.contains('[') && (0..tokens.len()).any(|index| is_key(index) && !is_exact(index))
+}
+
+fn parse_large_integer(token: &[u8]) -> Option<i64> {
+    str::from_utf8(token).ok()?.parse().ok().filter(|it| *it > MAX_EXACT_INTEGER)
 }
 
 fn remove_quotes(token: &[u8]) -> &[u8] {
@@ -111,20 +122,19 @@ impl RoundedIntegers {
     pub fn find_integers(json: &[u8]) -> Option<Self> {
         let (mut found, mut is_exact, mut is_statement) = (Self::default(), false, false);
         let (mut has_key_field, mut has_endpoint_field) = (false, false);
-        // The names of the fields whose value is a string of digits.
-        let (mut text_fields, mut previous_token) = (BTreeSet::new(), &[][..]);
-        let mut statements = Vec::new();
+        // The names of the fields whose value is one of the integers.
+        let (mut number_fields, mut previous_token) = (BTreeSet::new(), &[][..]);
+        let (mut statements, mut has_text_key) = (Vec::new(), false);
         visit_tokens(json, b"\"", |token| {
-            if let [b'"', digits @ .., b'"'] = token
-                && digits.iter().all(u8::is_ascii_digit)
-                && text_fields.len() < MAX_INTEGER_COUNT
-            {
-                text_fields.insert(remove_quotes(previous_token));
+            let is_digits = |text: &[u8]| !text.is_empty() && text.iter().all(u8::is_ascii_digit);
+            has_text_key |= token.starts_with(b"\"") && is_digits(remove_quotes(token));
+            is_exact |= found.add_token(token);
+            if parse_large_integer(token).is_some() && number_fields.len() < MAX_INTEGER_COUNT {
+                number_fields.insert(remove_quotes(previous_token));
             }
             previous_token = token;
             has_key_field |= token == b"\"_id\"";
             has_endpoint_field |= token == b"\"from\"" || token == b"\"to\"";
-            is_exact |= found.add_token(token);
             if is_statement && let Ok(statement) = serde_json::from_slice::<String>(token) {
                 visit_tokens(statement.as_bytes(), b"\"'", |token| _ = found.add_token(token));
                 statements.push(statement);
@@ -137,16 +147,13 @@ impl RoundedIntegers {
         found.names_edge_key = has_key_field && has_endpoint_field
             || statements
                 .iter()
-                .any(|it| uses_edge_key_as_number(it, |name| text_fields.contains(name)));
+                .any(|it| uses_edge_key_as_number(it, has_text_key, &number_fields));
         Some(found)
     }
 
     /// Returns whether `token` is a large integer that no rounding gives.
     fn add_token(&mut self, token: &[u8]) -> bool {
-        let text = str::from_utf8(token).unwrap_or_default();
-        let Some(integer) = text.parse().ok().filter(|it| *it > MAX_EXACT_INTEGER) else {
-            return false;
-        };
+        let Some(integer) = parse_large_integer(token) else { return false };
         let is_rounded = round_integer(integer) == Some(integer);
         if is_rounded && self.integers.len() < MAX_INTEGER_COUNT {
             self.integers.insert(integer);

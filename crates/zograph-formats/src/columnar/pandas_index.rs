@@ -3,16 +3,16 @@
 //! The range is not applied, because other tools keep that metadata when they reorder the rows.
 
 use parquet::file::metadata::FileMetaData;
-use serde::Deserialize;
 use zograph_commit::Result;
 
 use crate::columns::Target;
 use crate::location::quote_excerpt;
 
-#[derive(Deserialize)]
-struct PandasMetadata {
-    /// The name of each field that holds an index, or an object that describes a range.
-    index_columns: Vec<serde_json::Value>,
+/// Returns the name of each field that holds an index, or an object that describes a range. The rest of
+/// the metadata `text` is not parsed, because pandas writes NaN, which is no JSON.
+fn parse_indexes(text: &str) -> Option<Vec<serde_json::Value>> {
+    let (_, value) = text.split_once("\"index_columns\":")?;
+    serde_json::Deserializer::from_str(value).into_iter().next()?.ok()
 }
 
 /// Fails if a `RangeIndex` has the name of a column that is not among `given_positions`.
@@ -23,14 +23,13 @@ pub(super) fn check_range_index(
 ) -> Result<()> {
     let mut entries = metadata.key_value_metadata().into_iter().flatten();
     let text = entries.find(|entry| entry.key == "pandas").and_then(|entry| entry.value.as_ref());
-    let pandas = text.and_then(|text| serde_json::from_str::<PandasMetadata>(text).ok());
-    let indexes = pandas.iter().flat_map(|pandas| &pandas.index_columns);
-    let mut names = indexes.filter_map(|index| index["name"].as_str());
+    let indexes = text.and_then(|text| parse_indexes(text)).filter(|_| metadata.num_rows() > 0);
+    let mut names = indexes.iter().flatten().filter_map(|index| index["name"].as_str());
     let is_omitted = |position| !given_positions.contains(&Some(position));
     match names.find(|name| target.find_column(name).is_some_and(is_omitted)) {
         Some(name) => Err(target.locator.reject_input(format!(
             "the file lacks the values of column {}, which is a RangeIndex of pandas; write it \
-             with to_parquet(index=True), or with index=False to omit the column",
+             with index=True (in pyarrow, preserve_index=True), or with False to omit the column",
             quote_excerpt(name)
         ))),
         None => Ok(()),

@@ -221,7 +221,7 @@ fn a_range_index_of_pandas_is_refused_if_it_is_an_omitted_column() {
         let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
         let index =
             format!(r#"{{"kind": "range", "name": {name}, "start": 5, "stop": 7, "step": 1}}"#);
-        let metadata = format!(r#"{{"index_columns": ["key", {index}]}}"#);
+        let metadata = format!(r#"{{"index_columns": ["key", {index}], "attributes": NaN}}"#);
         writer.append_key_value_metadata(KeyValue::new("pandas".into(), metadata));
         writer.write(&batch).unwrap();
         read_rows(&table, create_input(writer.into_inner().unwrap(), ReadOptions::default()))

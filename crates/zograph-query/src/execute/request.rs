@@ -92,10 +92,10 @@ impl Scheduler {
                 _ if limits.counts_queueing && timeout_error.get_code() == ErrorCode::Throttled => {
                     return Err(timeout_error);
                 }
+                _ if self.has_used_workers.load(Relaxed) => return Err(timeout_error),
                 Some(error) if stall_duration > limits.timeout / 4 => error.to_string(),
                 // An unanswered request becomes an error only after the limit of a write.
                 _ if stall_duration > limits.timeout / 2
-                    && !self.has_used_workers.load(Relaxed)
                     && !self.has_waited_for_keys.load(Relaxed) =>
                 {
                     format!("the query waited for {} ms", stall_duration.as_millis())

@@ -129,6 +129,12 @@ async fn read_query_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
     check_query_during_outage("MATCH (f:File {path: '1'}) RETURN f.size", 25).await;
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "limit_exceeded")]
+async fn scan_that_waits_for_a_failing_store_does_not_exceed_its_limit() {
+    check_query_during_outage("MATCH (f:File) RETURN sum(f.size)", 25).await;
+}
+
 async fn check_query_during_outage(text: &str, duration_s: u64) {
     let query = json!({ "query": text });
     let requests = [("/v1/transaction", json!({"statements": [query]})), ("/v1/query", query)];

@@ -62,6 +62,10 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         // Neither compares the number with the key of an edge, so the edges are not scanned.
         ("(n:Note {line: 1}) WHERE n._id > $id", json!(edge_key)),
         ("(n:Note {line: 1})-[e]->() WHERE toString(e._id) <> '' AND $id > 0", json!(edge_key)),
+        (
+            "(n:Note {line: 1}) UNWIND $id.keys AS key MATCH (n)-[e]->() WHERE e._id = toInteger(key)",
+            json!({"keys": ["2305843009213693953"], "time": edge_key}),
+        ),
         // A time in nanoseconds, which is near no key.
         ("(n:Note {line: 1}) WHERE n._id > $id", json!(1_800_000_000_000_000_000_i64)),
     ] {

@@ -18,7 +18,8 @@ use zograph::query::{QueryRequest, split_statements};
 use zograph_store::boxed_future;
 
 use super::terminal::{
-    ModeGuard, SUBSTITUTE, is_plain_terminal, read_plain_line, watch_resumptions,
+    ModeGuard, SUBSTITUTE, is_plain_terminal, leave_canonical_mode, read_plain_line,
+    watch_resumptions,
 };
 use super::{parse_parameter, run_statement};
 use crate::client::Client;
@@ -156,6 +157,8 @@ pub(super) async fn run_shell(
     let mut input = String::new();
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
+        // A job that returns from the background gets no signal.
+        leave_canonical_mode();
         // An embedded committer keeps running while the terminal is read.
         let line;
         (editor, line) = tokio::task::spawn_blocking(move || {

@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use nix::sys::termios::{
     LocalFlags, SetArg, SpecialCharacterIndices, Termios, tcgetattr, tcsetattr,
 };
+use nix::unistd::{getpgrp, tcgetpgrp};
 use rustyline::error::ReadlineError;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -35,17 +36,23 @@ fn set_mode_without(mut mode: Termios, flags: LocalFlags) -> nix::Result<()> {
     tcsetattr(io::stdin(), SetArg::TCSANOW, &mode)
 }
 
+/// Does nothing in the background, where a change of the mode would stop the process.
+pub(super) fn leave_canonical_mode() {
+    if !tcgetpgrp(io::stdin()).is_ok_and(|group| group != getpgrp())
+        && let Ok(mode) = tcgetattr(io::stdin())
+        && mode.local_flags.contains(LocalFlags::ICANON)
+    {
+        let _ = set_mode_without(mode, LocalFlags::ICANON);
+    }
+}
+
 /// Returns a task that leaves canonical mode after each `SIGCONT`. The parent shell sets that mode
 /// when it suspends this process, and does not restore the earlier one.
 pub(super) fn watch_resumptions() -> io::Result<impl Future<Output = ()>> {
     let mut resumptions = signal(SignalKind::from_raw(nix::libc::SIGCONT))?;
     Ok(async move {
         while resumptions.recv().await.is_some() {
-            if let Ok(mode) = tcgetattr(io::stdin())
-                && mode.local_flags.contains(LocalFlags::ICANON)
-            {
-                let _ = set_mode_without(mode, LocalFlags::ICANON);
-            }
+            leave_canonical_mode();
         }
     })
 }

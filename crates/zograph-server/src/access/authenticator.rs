@@ -1,12 +1,14 @@
 //! Checks secrets against a copy of the stored tokens whose age is bounded.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 use zograph_commit::{Error, ErrorCode, Node, Result};
+use zograph_store::run_hedged;
 
 use super::Principal;
 use super::tokens::{SecretHash, StoredTokens, build_revoked_error, hash_secret};
@@ -19,6 +21,8 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Bounds the store requests that unknown secrets cause.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(250);
+/// Every request can wait for a read, so a slow one is repeated even if the store's retry budget is empty.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// What gives a request its rights.
 #[derive(Clone)]
@@ -232,8 +236,9 @@ impl Authenticator {
             Some((start_time, _)) => sleep_until(*start_time + MIN_READ_INTERVAL).await,
             None => {}
         }
-        let start_time = Instant::now();
-        let result = self.read_own_tokens().await.map(|tokens| {
+        let read = || async { Ok::<_, Infallible>((Instant::now(), self.read_own_tokens().await)) };
+        let Ok((start_time, result)) = run_hedged(read(), HEDGE_DELAY, |_| Some(read())).await;
+        let result = result.map(|tokens| {
             let is_changed = tokens != self.cache.lock().tokens;
             let entries = tokens.by_name.values().map(|(hash, token)| {
                 let principal = Arc::new(Principal::new(&token.name, *hash, &token.grants));

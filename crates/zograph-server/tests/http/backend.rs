@@ -21,6 +21,8 @@ pub(crate) struct DelayedBackend {
     /// Gets of ranges wait while this is locked for writing.
     pub(crate) range_lock: tokio::sync::RwLock<()>,
     failing_prefix: Mutex<Option<&'static str>>,
+    /// The gets of this key are never answered.
+    pub(crate) lost_key: Mutex<Option<&'static str>>,
     false_swap_reply: Mutex<Option<(&'static str, Duration, SwapOutcome)>>,
     swap_delay: Mutex<Option<(&'static str, Duration)>>,
 }
@@ -35,6 +37,7 @@ impl DelayedBackend {
             ignores_conditions,
             range_lock,
             failing_prefix,
+            lost_key: Mutex::default(),
             false_swap_reply,
             swap_delay,
         })
@@ -73,6 +76,9 @@ impl Backend for DelayedBackend {
     async fn get(&self, key: &str) -> Result<Object> {
         sleep(GET_LATENCY).await;
         self.check_key(key)?;
+        if *self.lost_key.lock() == Some(key) {
+            std::future::pending::<()>().await;
+        }
         self.objects.get(key).await
     }
 

@@ -96,6 +96,22 @@ async fn failed_read_of_the_tokens_grants_no_right() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn request_after_an_outage_does_not_wait_for_a_lost_read_of_the_tokens() {
+    for outage_s in 6..16 {
+        let backend = DelayedBackend::create(false);
+        let service = open_service(&backend, 1).await;
+        assert_eq!(read_anonymously(&service).await, 200);
+        *backend.lost_key.lock() = Some(TOKENS_KEY);
+        sleep(Duration::from_secs(outage_s)).await;
+        *backend.lost_key.lock() = None;
+        let start = tokio::time::Instant::now();
+        assert_eq!(read_anonymously(&service).await, 200);
+        let latency = start.elapsed();
+        assert!(latency < Duration::from_secs(2), "{latency:?} after an outage of {outage_s} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn host_is_local_only_if_it_parses_as_localhost_or_an_address() {
     let service = open_service(&DelayedBackend::create(false), 1).await;
     let read_log = async |uri: &str, hosts: &[&str]| {

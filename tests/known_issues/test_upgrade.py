@@ -79,3 +79,13 @@ async def test_head_lost_before_upgrade_is_reported(cluster):
     head_path.unlink()
     results = [await cluster.run_command(*it) for it in (["upgrade"], ["verify", "--all-branches"])]
     check_behavior(results[-1].status != 0, str(results[-1]))
+
+
+async def test_fork_inherits_the_lost_commit_that_an_earlier_release_merged(cluster):
+    """`main` has merged a version 2 of `work` that a restore has replaced, and has no ID of it."""
+    copy_store(cluster, "format-2-restored-head")
+    await cluster.require_command("upgrade")
+    await cluster.require_command("branch", "create", "review")
+    for source in ("main", "review"):
+        result = await cluster.run_command("merge", source, "--branch", "work")
+        assert b"no longer has" in result.content, f"{source}: {result}"

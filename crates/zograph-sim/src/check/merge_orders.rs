@@ -1,9 +1,11 @@
 //! The rows and definitions of a merge base that depend on the order in which its bases were merged.
 //! The rules are those of the table under "Merges" in `docs/branches.md`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::merge::{AMBIGUOUS_NAME, Merged, list_keys};
-use super::model::State;
-use super::outcomes::ExpiryCheck;
+use super::model::{Incarnation, State};
+use super::outcomes::{ExpiryCheck, Outcome};
 use super::tables::identity::{Renames, group_tables};
 use super::tables::{ColumnId, Key, Row, TableState, Tables};
 use super::timeline::Timelines;
@@ -67,10 +69,27 @@ impl Merged {
     }
 }
 
+/// Lists the rows in which the `outcomes` of the two resolutions of a merge differ, or `None` if their
+/// definitions do.
+pub(super) fn list_resolved_rows(outcomes: [Outcome; 2]) -> BTreeSet<Option<(Table, Key)>> {
+    let [Ok(Some(first)), Ok(Some(second))] = outcomes else { return [None].into() };
+    if !first.tables.has_equal_schema(&second.tables) {
+        return [None].into();
+    }
+    let mut rows = BTreeSet::new();
+    for table in Table::ALL {
+        let keys = list_keys(&[&first, &second].map(|state| state.tables.get(table).ok()));
+        let differs =
+            |key: &Key| first.tables.find_row(table, *key) != second.tables.find_row(table, *key);
+        rows.extend(keys.into_iter().filter(differs).map(|key| Some((table, key))));
+    }
+    rows
+}
+
 impl Timelines {
-    /// Returns whether each merge that `side` has and `other` lacks resolved a conflict, and the states
+    /// Returns the result of each merge that `side` has and `other` lacks, and the states
     /// before and after each run of their other commits, earliest first.
-    fn list_own_commits(&self, [side, other]: [&State; 2]) -> (Vec<bool>, Vec<[&State; 2]>) {
+    fn list_own_commits(&self, [side, other]: [&State; 2]) -> (Vec<&State>, Vec<[&State; 2]>) {
         let (mut merges, mut spans) = (Vec::new(), Vec::new());
         for (incarnation @ (branch, created_version), &last_version) in &side.ancestry {
             let known_version = *other.ancestry.get(incarnation).unwrap_or(created_version);
@@ -79,8 +98,8 @@ impl Timelines {
                 let states =
                     self.get_state(branch, version - 1).zip(self.get_state(branch, version));
                 let Some((before, after)) = states else { continue };
-                if let Some(has_conflict) = after.has_merge_conflict {
-                    merges.push(has_conflict);
+                if after.has_merge_conflict.is_some() {
+                    merges.push(after);
                     spans.extend(span.take());
                 } else {
                     span.get_or_insert([before, after])[1] = after;
@@ -96,7 +115,7 @@ impl Timelines {
     /// second lacks.
     pub(super) fn has_own_change(&self, sides: [&State; 2]) -> bool {
         let (merges, spans) = self.list_own_commits(sides);
-        merges.contains(&true) || !spans.is_empty()
+        has_resolution(&merges) || !spans.is_empty()
     }
 
     /// Returns whether the product may need own commits of the first of `sides`, and not have them.
@@ -124,7 +143,9 @@ impl Timelines {
             histories.extend((merges.len() > 1).then(|| SideHistory {
                 tables: translate(sides[0]),
                 spans: spans.iter().map(|it| (has_bases(it[0]), it.map(translate))).collect(),
-                has_resolution: merges.contains(&true),
+                incarnations: spans.iter().map(|it| it[0].incarnation).collect(),
+                has_resolution: has_resolution(&merges),
+                resolved_rows: merges.iter().flat_map(|it| it.resolved_rows.clone()).collect(),
             }));
         }
         let bases = Vec::from_iter(bases.iter().map(|it| translate(it)));
@@ -135,29 +156,50 @@ impl Timelines {
     }
 }
 
+fn has_resolution(merges: &[&State]) -> bool {
+    merges.iter().any(|state| state.has_merge_conflict == Some(true))
+}
+
 /// One side, and its own commits.
 struct SideHistory {
     tables: Tables,
     /// Whether each span follows the merges of all bases, and the tables before and after it.
     spans: Vec<(bool, [Tables; 2])>,
+    /// That of each span.
+    incarnations: Vec<Incarnation>,
     has_resolution: bool,
+    resolved_rows: BTreeSet<Option<(Table, Key)>>,
 }
 
 impl SideHistory {
     /// Returns whether the side had another value than `base_value` once it had merged all bases.
-    /// `project` returns `None` for tables that lack what the value belongs to.
+    /// `project` returns `None` for tables that lack what the value belongs to. A definition has no `row`.
     fn had_other_value<'a, T: PartialEq>(
         &'a self,
+        row: Option<(Table, Key)>,
         base_value: Option<T>,
         project: impl Fn(&'a Tables) -> Option<T>,
     ) -> bool {
         let differs =
             |tables| project(tables).zip(base_value.as_ref()).is_some_and(|it| it.0 != *it.1);
         let mut changes = self.spans.iter().filter(|(_, it)| project(&it[0]) != project(&it[1]));
-        differs(changes.clone().next().map_or(&self.tables, |(_, span)| &span[0]))
-            && changes.all(|(has_bases, _)| *has_bases)
+        let mut last_values = BTreeMap::new();
+        for ((_, [before, after]), incarnation) in self.spans.iter().zip(&self.incarnations) {
+            last_values
+                .extend((project(before) != project(after)).then(|| (incarnation, project(after))));
+        }
+        let is_merged = row.is_some()
+            && differs(&self.tables)
+            && last_values.values().all(|value| *value != project(&self.tables));
+        let has_resolution = match row {
+            Some(_) => [None, row].iter().any(|row| self.resolved_rows.contains(row)),
+            None => self.has_resolution,
+        };
+        (is_merged
+            || differs(changes.clone().next().map_or(&self.tables, |(_, span)| &span[0]))
+                && changes.all(|(has_bases, _)| *has_bases))
             // The result of a resolution counts as a change, unless the side has changed it again.
-            && !(self.has_resolution && differs(&self.tables))
+            && !(has_resolution && differs(&self.tables))
     }
 }
 
@@ -173,8 +215,9 @@ impl Merged {
             values.iter().any(|value| *value != values[0])
                 && histories.iter().any(|history| {
                     project(find_table(&history.tables)).is_some()
-                        && history
-                            .had_other_value(project(merged.as_ref()), |it| project(find_table(it)))
+                        && history.had_other_value(None, project(merged.as_ref()), |it| {
+                            project(find_table(it))
+                        })
                 })
         };
         if is_ambiguous(&|state| Some(state.map(|_| String::new()))) {
@@ -223,7 +266,11 @@ impl Merged {
                 let project = |tables| project_row(find_row(tables), column);
                 let mut spans = history.spans.iter().map(|(_, span)| span);
                 if column.is_none_or(|id| side_state.schema.columns.contains_key(&id))
-                    && history.had_other_value(project_row(state.rows.get(&key), column), project)
+                    && history.had_other_value(
+                        Some((table, key)),
+                        project_row(state.rows.get(&key), column),
+                        project,
+                    )
                     && !spans.any(|it| {
                         find_table(&it[0]).is_none() && project(&it[0]) != project(&it[1])
                     })

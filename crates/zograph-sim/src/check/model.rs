@@ -1,11 +1,11 @@
 //! One version of a branch: its tables, its ancestors, and what guards need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use zograph::ErrorCode::{self, Conflict};
 
-use super::tables::{BALANCE, Tables};
+use super::tables::{BALANCE, Key, Tables};
 use crate::workload::{Guard, QueryRows, Table, TableGroup};
 
 /// A branch name and the version that created it.
@@ -31,6 +31,8 @@ pub(super) struct State {
     pub(super) result: QueryRows,
     /// If a merge has created this version, whether it resolved a conflict.
     pub(super) has_merge_conflict: Option<bool>,
+    /// The rows that the resolutions of that merge have decided. `None` stands for all rows.
+    pub(super) resolved_rows: BTreeSet<Option<(Table, Key)>>,
     /// The rare cases that the commit of this version exercised.
     pub(super) events: Vec<&'static str>,
 }

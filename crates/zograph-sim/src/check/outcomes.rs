@@ -10,6 +10,7 @@ use zograph::branches::OnConflict;
 
 use super::merge::Merged;
 use super::merge_orders::list_orders;
+use super::merge_orders::list_resolved_rows;
 use super::model::{Ancestry, State, extend_ancestry, intersect_ancestries};
 use super::tables::Tables;
 use super::tables::identity::{Renames, match_columns, unify_added_columns};
@@ -175,9 +176,15 @@ impl Timelines {
         let mut outcomes = Vec::from_iter(base.as_ref().map(merge));
         let has_conflict = on_conflict != OnConflict::Fail
             && base.as_ref().is_some_and(|it| sides.clone().merge(it, OnConflict::Fail).is_err());
+        let resolved_rows = base.as_ref().filter(|_| has_conflict).map(|base| {
+            list_resolved_rows(
+                [OnConflict::Source, OnConflict::Target].map(|it| sides.clone().merge(base, it)),
+            )
+        });
         let has_own_change = self.has_own_change([source, target]);
         for state in outcomes.iter_mut().flatten().flatten() {
             state.has_merge_conflict = Some(has_conflict);
+            state.resolved_rows = resolved_rows.clone().unwrap_or_default();
             state.events.extend((!has_own_change).then_some("merge_without_own_change"));
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));

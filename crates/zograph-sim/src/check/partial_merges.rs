@@ -75,6 +75,7 @@ impl Timelines {
         let mut state = target.create_successor(version + 1, tables);
         state.has_merge_conflict =
             Some(results.iter().any(|it| it.has_merge_conflict == Some(true)));
+        state.resolved_rows = results.iter().flat_map(|it| it.resolved_rows.clone()).collect();
         state.events.extend(results.iter().flat_map(|result| &result.events));
         match selection {
             Some(group) => {

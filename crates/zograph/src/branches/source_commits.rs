@@ -13,7 +13,9 @@ use zograph_table::{KeyRange, ScanOptions};
 use super::decode_stored;
 use super::lineage::{ANCESTOR_PREFIX, AncestorScanner, AncestorUpdate, Incarnation, LINEAGE_TREE};
 use super::state::State;
-use crate::{Database, history::Revision};
+use super::table_ancestry::find_table_ancestor;
+use crate::Database;
+use crate::history::{Revision, describe_commit};
 
 /// Followed by an [`Incarnation`]. The value is a [`SourceCommit`].
 const KEY_PREFIX: &[u8] = b"commit-id/";
@@ -74,6 +76,30 @@ async fn find_source_commit(
         }
     }
     Ok(commit_of_name)
+}
+
+/// Returns the row of the lineage that gives `target` the commit of `incarnation` that `source` has, if that is
+/// later than its own.
+pub(super) async fn copy_source_commit(
+    [source, target]: [&State; 2],
+    incarnation: &Incarnation,
+) -> Result<Option<(Bytes, Bytes)>> {
+    let Some(commit) = find_source_commit(source, incarnation).await? else { return Ok(None) };
+    let is_later = find_source_commit(target, incarnation).await?.is_none_or(|it| it.0 < commit.0);
+    Ok(is_later.then(|| (encode_key(incarnation), encode_row(&commit))))
+}
+
+/// Returns the latest version of `incarnation` that any table of `state` descends from, with the version
+/// that has added it.
+async fn find_latest_ancestor(
+    state: &State,
+    incarnation: &Incarnation,
+) -> Result<Option<[u64; 2]>> {
+    let (shared, partial) = futures::try_join!(
+        incarnation.find_ancestor(&state.snapshot),
+        find_table_ancestor(state, incarnation)
+    )?;
+    Ok(shared.max(partial).map(|(ancestor, since_version)| [ancestor.version, since_version]))
 }
 
 /// Returns the incarnation to which `revision` belongs according to the ancestry of `state`.
@@ -196,15 +222,24 @@ impl Database {
     }
 
     /// Returns the version of `source` that `state` descends from, if a restore has removed its commit.
+    #[boxed_future]
     async fn find_lost_version(&self, state: &State, source: &Incarnation) -> Result<Option<u64>> {
-        Ok(match find_source_commit(state, source).await? {
-            Some((version, id)) => {
-                let actual_id = self.get_branch(&source.branch)?.find_commit_id(version).await?;
-                (actual_id != Some(id)).then_some(version)
-            }
-            None if state.to_ancestor().0 == *source => None,
-            None => Box::pin(self.find_lost_ancestor(state, source)).await?,
-        })
+        if state.to_ancestor().0 == *source {
+            return Ok(None);
+        }
+        let (commit, ancestor) = futures::try_join!(
+            find_source_commit(state, source),
+            find_latest_ancestor(state, source)
+        )?;
+        if let Some((version, id)) = commit
+            && self.get_branch(&source.branch)?.find_commit_id(version).await? != Some(id)
+        {
+            return Ok(Some(version));
+        }
+        match ancestor.filter(|[version, _]| commit.is_none_or(|commit| commit.0 < *version)) {
+            Some(versions) => self.find_lost_ancestor(state, source, versions).await,
+            None => Ok(None),
+        }
     }
 
     async fn check_revision(&self, state: &State, revision: &Revision) -> Result<()> {
@@ -226,22 +261,50 @@ impl Database {
         Err(Error::new(ErrorCode::Damaged, message))
     }
 
-    /// For an ancestry that a release without IDs has written, returns a version of `source` that is
-    /// missing, or later than the fork or merge which added it. Times alone can be wrong, so the pin
-    /// that such a commit takes on that version must be missing too.
-    async fn find_lost_ancestor(&self, state: &State, source: &Incarnation) -> Result<Option<u64>> {
-        let Some((ancestor, since_version)) = source.find_ancestor(&state.snapshot).await? else {
-            return Ok(None);
-        };
-        let (branch, version) = (self.get_branch(&source.branch)?, ancestor.version);
+    /// For a `version` of `source` that `state` has had without an ID since `since_version`, returns it if it
+    /// is missing, or later than the fork or merge which added it. Times alone can be wrong, so the pin that
+    /// such a commit takes on that version must be missing too.
+    #[boxed_future]
+    async fn find_lost_ancestor(
+        &self,
+        state: &State,
+        source: &Incarnation,
+        [version, since_version]: [u64; 2],
+    ) -> Result<Option<u64>> {
+        let branch = self.get_branch(&source.branch)?;
         if branch.find_commit_id(version).await?.is_none() {
             return Ok(Some(version));
         }
-        let descendant = self.get_branch(&state.revision.branch)?;
+        let (name, since_version) =
+            (&state.revision.branch, since_version.min(state.revision.version));
+        let descendant = self.get_branch(name)?;
         let (entry, descendant_entry) = futures::try_join!(
             branch.read_log_entry(version),
-            descendant.read_log_entry(since_version.min(state.revision.version))
+            descendant.read_log_entry(since_version)
         )?;
+        // A third branch that has passed the ancestor on has had it for longer, and may have its ID.
+        let commit = describe_commit(name, descendant_entry.clone())?;
+        if let Some((branch, origin_version)) = commit.source.zip(commit.source_version)
+            && branch != source.branch
+        {
+            match self.open_revision(&Revision { branch, version: origin_version }).await {
+                // After a restore, that version can be a later commit.
+                Ok(origin)
+                    if origin.to_ancestor().1.commit_count < state.to_ancestor().1.commit_count
+                        && find_latest_ancestor(&origin, source)
+                            .await?
+                            .is_some_and(|it| it[0] == version) =>
+                {
+                    return self.find_lost_version(&origin, source).await;
+                }
+                Err(error)
+                    if !matches!(error.code, ErrorCode::VersionExpired | ErrorCode::NotFound) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
         if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
             return Ok(None);
         }

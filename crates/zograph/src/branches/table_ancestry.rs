@@ -22,6 +22,7 @@ use super::{
     commit_ranges::CommitRange,
     decode_stored,
     lineage::{Ancestor, Incarnation, LINEAGE_TREE},
+    source_commits::copy_source_commit,
     state::State,
     working_set::reserve_batch,
 };
@@ -69,6 +70,18 @@ impl TableAncestors {
         let known = self.0.entry(identity).or_insert(ancestor);
         *known = ancestor.max(*known);
     }
+}
+
+/// Returns the latest version of `incarnation` that partial merges have given a table of `state`, with the
+/// version that has written its row.
+pub(super) async fn find_table_ancestor(
+    state: &State,
+    incarnation: &Incarnation,
+) -> Result<Option<(Ancestor, u64)>> {
+    let cell = state.snapshot.get(LINEAGE_TREE, &encode_key(TABLES_PREFIX, incarnation)).await?;
+    let Some(cell) = cell else { return Ok(None) };
+    let ancestors: TableAncestors = decode_or_default(cell.value.as_ref())?;
+    Ok(ancestors.0.into_values().max().map(|ancestor| (ancestor, cell.version)))
 }
 
 /// Reads the [`TableAncestors`] of a state.
@@ -332,11 +345,12 @@ impl TableAncestry {
 
     /// Returns what a merge of the source changes in the only target. `selection` has the identities of
     /// the tables of a partial merge.
-    pub(super) fn into_update(
+    #[boxed_future]
+    pub(super) async fn into_update(
         self,
-        target: &State,
+        [source, target]: [&State; 2],
         selection: Option<&[Identity]>,
-    ) -> TableAncestryUpdate {
+    ) -> Result<TableAncestryUpdate> {
         let [is_in_source, is_in_target] = self.has_partial_merges;
         let mut update = TableAncestryUpdate::default();
         if self.is_empty() && !is_in_target {
@@ -368,6 +382,9 @@ impl TableAncestry {
                 raised_incarnations.push(incarnation.clone());
             }
         }
+        for incarnation in &raised_incarnations {
+            update.written_rows.extend(copy_source_commit([source, target], incarnation).await?);
+        }
         if selection.is_none() {
             update.written_rows.extend(self.missing_rows);
         } else if !raised_incarnations.is_empty() {
@@ -376,7 +393,7 @@ impl TableAncestry {
         if !is_in_target && (is_in_source || update.partial_merge.is_some()) {
             update.written_rows.push((PRESENCE_KEY, Bytes::new()));
         }
-        update
+        Ok(update)
     }
 }
 

@@ -17,6 +17,7 @@ use zograph_store::boxed_future;
 use zograph_table::{KeyRange, Layer, Run, RunId, ScanOptions, TableStore, TreeId};
 
 use super::key_filter::{KeyFilter, MAX_KEY_COUNT};
+use super::schema_scope::SchemaScope;
 
 /// The rows of a run whose keys are hashed between two yields.
 const HASHED_PAGE_LENGTH: usize = 4_096;
@@ -66,6 +67,8 @@ pub(crate) enum KeyRule {
     /// Sorted and disjoint.
     Ranges(Vec<Bounds>),
     Member(KeyPart, KeySet),
+    /// The row of the schema, if it changes this scope.
+    Schema(SchemaScope),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -181,6 +184,11 @@ impl WriteFilter for ConflictKeys {
             KeyRule::All => true,
             KeyRule::Ranges(bounds) => is_in_bounds(bounds, key),
             KeyRule::Member(part, set) => is_member(*part, *set),
+            KeyRule::Schema(scope) => {
+                key == Schema::ROW_KEY.1
+                    && !Schema::decode(value.map(Bytes::copy_from_slice))
+                        .is_ok_and(|schema| scope.is_unchanged_in(&schema))
+            }
         })
     }
 }

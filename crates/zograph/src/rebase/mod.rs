@@ -10,7 +10,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `conflict_keys`, `key_filter` | Which writes can affect a plan |
+//! | `conflict_keys`, `key_filter`, `schema_scope` | Which writes can affect a plan |
 //! | `changes` | Finds them, and bounds the committer's share |
 //! | `lease` | Acquires and renews a lease |
 
@@ -18,6 +18,7 @@ mod changes;
 mod conflict_keys;
 mod key_filter;
 mod lease;
+mod schema_scope;
 
 use std::sync::Arc;
 
@@ -36,6 +37,7 @@ use self::conflict_keys::{ConflictKeys, FilterCache};
 pub(crate) use self::key_filter::KeyFilter;
 use self::lease::LeaseRenewal;
 pub(crate) use self::lease::evaluate_lease;
+pub(crate) use self::schema_scope::SchemaScope;
 use crate::write::{WriteJob, WriteOptions};
 use crate::{Database, WriteResponse};
 

@@ -382,13 +382,15 @@ async fn a_small_merge_lands_beside_schema_changes_and_rows_that_would_dangle() 
     }
 }
 
-/// Creates 24 branches that each add a table.
+/// Creates 24 branches that each add a table with an edge table of `File`.
 async fn create_table_branches(harness: &Harness) -> Vec<String> {
     let branches = Vec::from_iter((0..24).map(|index| format!("branch{index}")));
     for branch in &branches {
         harness.fork(branch, "main").await;
         let creation = format!("CREATE NODE TABLE {branch}(id INT64 PRIMARY KEY)");
-        run_statement(harness, branch, &creation, false).await.unwrap();
+        for text in [creation, format!("CREATE REL TABLE to_{branch}(FROM File TO {branch})")] {
+            run_statement(harness, branch, &text, false).await.unwrap();
+        }
     }
     branches
 }
@@ -487,5 +489,70 @@ async fn jobs_land_beside_compactions_that_drop_tombstones() {
             outcome = Box::pin(run_job(&harness, kind)) => assert!(outcome.is_ok(), "{outcome:?}"),
             () = compact_files => unreachable!(),
         }
+    }
+}
+
+/// Clients add edges to the node that the merge deletes, so it takes a lease.
+#[tokio::test(start_paused = true)]
+async fn the_lease_of_a_merge_delays_no_schema_change_of_an_unrelated_table() {
+    let harness = &create_slow_database().await;
+    let creation = "CREATE NODE TABLE Item(id INT64 PRIMARY KEY)";
+    run_statement(harness, "main", creation, false).await.unwrap();
+    harness.commit("main", upsert_files("f", 2_000, 1)).await;
+    harness.fork("work", "main").await;
+    harness.commit("work", json!([delete_file("gone")])).await;
+    let add_edge = async |index| {
+        let edge = upsert_import(&format!("f{index:06}"), "gone");
+        _ = harness.try_commit("main", json!([edge])).await;
+    };
+    let (column_count, max_duration) = (&Cell::new(1), &Cell::new(Duration::ZERO));
+    let is_merged = &Cell::new(false);
+    let add_columns = async {
+        while !is_merged.get() {
+            let (start, name) = (Instant::now(), format!("column{}", column_count.get()));
+            let column = json!({"name": name, "type": "int64", "nullable": true});
+            harness
+                .commit("main", json!([{"op": "add_column", "table": "Item", "column": column}]))
+                .await;
+            column_count.set(column_count.get() + 1);
+            max_duration.set(max_duration.get().max(start.elapsed()));
+        }
+    };
+    let merge = async {
+        run_beside_clients(harness.merge("work", "main", "source"), add_edge).await.unwrap();
+        is_merged.set(true);
+    };
+    futures::join!(merge, add_columns);
+    let tables = harness.database.list_tables(parse(json!({}))).await.unwrap().tables;
+    let table = tables.iter().find(|table| table.name == "Item").unwrap();
+    assert_eq!(table.columns.len(), column_count.get());
+    // That is three writes to the store, for which a commit can also wait without a lease.
+    assert!(max_duration.get() <= Duration::from_millis(150), "{max_duration:?}");
+}
+
+/// Both sides have the size 1 after a resolution, and their bases merge to 2. After a commit of that value in the
+/// target the merge has a conflict, so it must have one if that commit lands during the merge.
+#[tokio::test(start_paused = true)]
+async fn a_concurrent_commit_of_the_value_of_two_bases_is_not_overwritten() {
+    for delay_ms in (0..400).step_by(20) {
+        let harness = &create_slow_database().await;
+        for branch in ["left", "right", "first", "second"] {
+            harness.fork(branch, "main").await;
+        }
+        let set_size = |branch, size| harness.commit(branch, json!([upsert_file("kept", size)]));
+        set_size("first", 2).await;
+        for (size, sources) in [(3, &["first", "second"][..]), (1, &["second"])] {
+            set_size("second", size).await;
+            for (source, branch) in sources.iter().flat_map(|it| [(it, "left"), (it, "right")]) {
+                harness.merge(source, branch, "source").await.unwrap();
+            }
+        }
+        let commit = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            set_size("left", 2).await
+        };
+        let merger = harness.open_peer().await;
+        futures::join!(merger.merge("right", "left", "fail"), commit).0.ok();
+        assert_eq!(harness.get_file("left", "kept").await["size"], 2, "after {delay_ms} ms");
     }
 }

@@ -452,6 +452,38 @@ async fn a_commit_is_not_merged_because_a_restore_has_given_its_version_to_anoth
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_lost_commit_is_noticed_in_a_branch_that_has_merged_its_partial_merge() {
+    for tables in [json!(null), json!(["Item"])] {
+        let (store, old, _) = create_copied_database().await;
+        for branch in ["agent", "review"] {
+            send_call(&old, "create_branch", json!({"branch": branch})).await.unwrap();
+        }
+        sleep(IDLE_DELAY).await;
+        let key = format_head_key("agent");
+        let head = store.copy_objects()[&key].clone();
+        insert_row(&old, "agent", "lost").await.unwrap();
+        for request in [
+            json!({"source": "agent", "tables": ["Item"]}),
+            json!({"source": "main", "branch": "review", "tables": tables}),
+        ] {
+            send_call(&old, "merge_branch", request).await.unwrap();
+        }
+        sleep(IDLE_DELAY).await;
+        let mut objects = store.copy_objects();
+        objects.insert(key, head);
+        store.replace_objects(&objects).await;
+
+        let new = store.start_process();
+        insert_row(&new, "agent", "later").await.unwrap();
+        for [source, branch] in [["review", "agent"], ["agent", "review"]] {
+            let request = json!({"source": source, "branch": branch});
+            let outcome = send_call(&new, "merge_branch", request).await.map_err(|it| it.code);
+            assert_eq!(outcome, Err(ErrorCode::Damaged), "{source} into {branch}");
+        }
+    }
+}
+
 /// Returns a process after `agent` was merged into `main`, restored, and given another version 2.
 async fn restore_merged_branch() -> Database {
     let (store, old, _) = create_copied_database().await;

@@ -12,7 +12,11 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use zograph_commit::{Error, ErrorCode, Result, Snapshot, Transaction, format::encode_row};
-use zograph_graph::{Direction, Graph, Schema, TableId, TableSchema, run_concurrently};
+use zograph_graph::{
+    Direction, Graph, Schema, TableId, TableSchema,
+    limits::{MAX_INDEX_COUNT, MAX_TABLE_COUNT},
+    run_concurrently,
+};
 use zograph_store::boxed_future;
 use zograph_table::{Layer, Run, TreeId};
 
@@ -37,7 +41,7 @@ use crate::{
     counts::attach_counts_excluding,
     history::{CommitDetails, Revision},
     load::RepositoryChanges,
-    rebase::{ChangeSet, ConcurrentChanges},
+    rebase::{ChangeSet, ConcurrentChanges, SchemaScope},
 };
 
 /// The output of a merge job.
@@ -64,6 +68,8 @@ pub(in crate::branches) struct MergePlan {
     pub(super) created_version: u64,
     pub(super) target_schema: Arc<Schema>,
     pub(super) schema: Arc<Schema>,
+    /// The part of `target_schema` that the plan depends on. `None` stands for all of it.
+    pub(super) schema_scope: Option<SchemaScope>,
     /// A partial merge stores only their commit IDs.
     pub(super) ancestor_updates: Vec<AncestorUpdate>,
     pub(super) table_ancestry: TableAncestryUpdate,
@@ -169,6 +175,7 @@ impl MergePlan {
             }
             lineage.origin = Some(adoption.install(transaction, |_, _| false)?);
             self.record_divergence(transaction);
+            self.overlap.is_adoption = true;
         } else {
             concurrent_rows = self.list_concurrent_rows(changes, transaction).await?;
             self.add_concurrent_changes(transaction.snapshot(), &concurrent_rows).await?;
@@ -185,16 +192,19 @@ impl MergePlan {
     }
 
     /// Checks what the plan assumes about the target's schema, its conflicts and its lineage, and
-    /// returns that lineage.
+    /// returns that lineage. The plan gets the target's definitions of the tables outside its scope.
     #[boxed_future]
-    pub(super) async fn check_target(&self, transaction: &Transaction) -> Result<Lineage> {
+    pub(super) async fn check_target(&mut self, transaction: &Transaction) -> Result<Lineage> {
         let (lineage, schema) =
             futures::try_join!(Lineage::read(transaction), Schema::read(transaction))?;
         if lineage.created_version != self.created_version {
             return Err(create_stale_plan_error("the target was created again"));
         }
         if schema != self.target_schema {
-            return Err(create_stale_plan_error("the target's schema changed"));
+            let result = self.rebase_schema(&schema);
+            let result =
+                result.ok_or_else(|| create_stale_plan_error("the target's schema changed"))?;
+            (self.target_schema, self.schema) = (schema, Arc::new(result));
         }
         for update in &self.ancestor_updates {
             if update.is_stale(transaction).await? {
@@ -206,6 +216,17 @@ impl MergePlan {
         }
         self.check_modified_rows(transaction).await?;
         Ok(lineage)
+    }
+
+    /// Returns the schema of the result for a target that has `schema`, unless that needs a new plan.
+    fn rebase_schema(&self, schema: &Schema) -> Option<Schema> {
+        let scope = self.schema_scope.as_ref().filter(|scope| scope.is_unchanged_in(schema))?;
+        let merged = self.schema.list_tables().iter().filter(|table| scope.includes_table(table));
+        let others = schema.list_tables().iter().filter(|table| !scope.includes_table(table));
+        let tables = Vec::from_iter(merged.chain(others).cloned());
+        let index_count: usize = tables.iter().map(|table| table.indexes.len()).sum();
+        (tables.len() <= MAX_TABLE_COUNT && index_count <= MAX_INDEX_COUNT)
+            .then(|| Schema::from_tables(tables))
     }
 
     /// Returns whether the source becomes an ancestor of some table, and so a possible merge base.
@@ -403,6 +424,9 @@ impl MergePlan {
         let mut overlap = self.overlap.clone();
         for plan in &self.tables {
             let (table, mut is_table_changed) = (plan.get_table(), false);
+            if plan.is_rewrite {
+                overlap.rewritten.insert_table(table);
+            }
             for (key, change) in &plan.changes {
                 let (kept, job_row) = (kept_rows.next().flatten(), job_rows.next());
                 if change.keeps_row()
@@ -412,10 +436,14 @@ impl MergePlan {
                     continue;
                 }
                 if change.overlaps_with(kept.as_ref()) {
-                    overlap.insert_row(table, key);
+                    overlap.changed.insert_row(table, key);
                 }
+                let resolved_count = conflicts.resolved_count;
                 let MergedRow { value, is_written, is_target_changed } =
                     plan.merge_change(key, change, kept.as_deref(), &mut conflicts)?;
+                if change.winner.is_some() || conflicts.resolved_count > resolved_count {
+                    overlap.resolved.insert_row(table, key);
+                }
                 conflicts.resolved_count =
                     conflicts.resolved_count.saturating_sub(change.resolved_count);
                 is_table_changed |= is_target_changed;

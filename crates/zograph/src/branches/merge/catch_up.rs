@@ -18,8 +18,8 @@ use super::{
 use crate::CommitKind;
 use crate::branches::{Payload, candidates::split_keys, lineage::LINEAGE_TREE, state::State};
 use crate::rebase::{
-    ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyPart, KeySet, RebasePolicy, WriteKind,
-    hash_key,
+    ChangeSet, ConcurrentChanges, ConflictKeyBuilder, KeyPart, KeyRule, KeySet, RebasePolicy,
+    WriteKind, hash_key,
 };
 
 /// If the concurrently changed units have more rows in one table, the merge is planned again.
@@ -71,7 +71,11 @@ impl RebasePolicy for MergeRebase<'_> {
 impl MergePlan {
     /// Adds the writes of the schema and the ancestors that [`Self::check_target`] compares.
     fn add_target_keys(&self, keys: &mut ConflictKeyBuilder) {
-        keys.add_exact_keys(Schema::ROW_KEY.0, [Schema::ROW_KEY.1].into());
+        let (tree, key) = Schema::ROW_KEY;
+        match self.schema_scope.clone() {
+            Some(scope) => keys.add_rule(tree, WriteKind::Any, KeyRule::Schema(scope)),
+            None => keys.add_exact_keys(tree, [key].into()),
+        }
         if self.ancestor_updates.len() > MAX_LISTED_ANCESTOR_COUNT {
             return keys.add_whole_tree(LINEAGE_TREE);
         }

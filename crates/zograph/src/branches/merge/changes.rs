@@ -335,7 +335,7 @@ pub(super) struct SideChanges<'a> {
     pub(super) tables: Vec<TablePlan>,
     pub(super) policy: Arc<Policy>,
     pub(super) decisions: Decisions,
-    /// The plan depends on rows and units because of dangling references.
+    /// The plan depends on rows and units because of dangling references, or because they affect the base.
     pub(super) has_reference_guards: bool,
     /// The plan does not list all changed units, so it needs a job, which stores them.
     pub(super) has_unlisted_units: bool,

@@ -13,7 +13,7 @@ use super::{
     apply::{MergePlan, MergedRuns},
     changes::{Change, MergeInput, MergedRow, SideChanges, TablePlan},
     conflicts::Conflicts,
-    overlap::MAX_HASH_COUNT,
+    overlap::{MAX_TABLE_ROW_COUNT, Overlap},
     run_buffer::{RunBuffer, TreeWrites, UNIT_TREE},
 };
 use crate::RowRights;
@@ -29,8 +29,10 @@ struct MergedPage {
     row_count: u64,
     resolved_count: u64,
     identical_row_count: u64,
-    /// The first keys of the rows that both sides have changed: enough to exceed [`MAX_HASH_COUNT`].
+    /// The first keys of the rows that both sides have changed: enough to exceed [`MAX_TABLE_ROW_COUNT`].
     overlapping_keys: Vec<Bytes>,
+    /// Likewise for the rows that a resolution has decided.
+    resolved_keys: Vec<Bytes>,
     has_deletions: bool,
     is_target_changed: bool,
 }
@@ -47,7 +49,8 @@ fn merge_page(
     for MergeInput { key, change, kept } in rows {
         let MergedRow { value, is_written, is_target_changed } =
             plan.merge_change(&key, &change, kept.as_deref(), &mut conflicts)?;
-        if change.overlaps_with(kept.as_ref()) && page.overlapping_keys.len() <= MAX_HASH_COUNT {
+        if change.overlaps_with(kept.as_ref()) && page.overlapping_keys.len() <= MAX_TABLE_ROW_COUNT
+        {
             page.overlapping_keys.push(key.clone());
         }
         if let Some(id) = owner_table {
@@ -58,6 +61,11 @@ fn merge_page(
             }
         }
         let resolved_count = std::mem::take(&mut conflicts.resolved_count);
+        if (change.winner.is_some() || resolved_count > 0)
+            && page.resolved_keys.len() <= MAX_TABLE_ROW_COUNT
+        {
+            page.resolved_keys.push(key.clone());
+        }
         let is_identical = is_written && !is_target_changed && value.is_some();
         let change = Change { resolved_count, is_identical, ..change };
         page.identical_row_count += u64::from(is_identical);
@@ -118,7 +126,9 @@ impl MergePlan {
                     if let Some(rights) = rights.filter(|_| page.is_target_changed) {
                         rights.check_table(&table.name)?;
                     }
-                    page.overlapping_keys.iter().for_each(|it| self.overlap.insert_row(table, it));
+                    let Overlap { changed, resolved, .. } = &mut self.overlap;
+                    page.overlapping_keys.iter().for_each(|key| changed.insert_row(table, key));
+                    page.resolved_keys.iter().for_each(|key| resolved.insert_row(table, key));
                     row_count += page.row_count;
                     identical_row_count += page.identical_row_count;
                     is_target_changed |= page.is_target_changed;

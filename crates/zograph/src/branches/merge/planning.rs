@@ -32,6 +32,7 @@ use crate::{
     cursor::CursorCommits,
     history::Revision,
     load::RepositoryChanges,
+    rebase::SchemaScope,
 };
 
 /// A merge with more changed rows or bytes than these is a job.
@@ -117,6 +118,9 @@ impl Merge {
                 job.prepare_write(plan.write_runs(&side, job, rights.as_ref())).await?;
             }
         }
+        let dependent_rows = states.base.take_dependent_rows();
+        side.has_reference_guards |= !dependent_rows.is_empty();
+        plan.units.extend(dependent_rows);
         if let Some(point) = pinned_point.filter(|_| is_adopting) {
             let source_schema = states.source.get_stored_schema();
             let mut adoption =
@@ -124,7 +128,33 @@ impl Merge {
             adoption.restrict_to_merge(&plan.schema);
             plan.adoption = Some(adoption);
         }
+        // Row rights depend on the names of all tables, and the merge of several bases on their definitions.
+        if !is_adopting && rights.is_none() && !plan.overlap.has_several_bases {
+            plan.schema_scope = Some(self.create_schema_scope(states, &plan));
+        }
         Ok((plan, side))
+    }
+
+    /// Returns the tables that the source has changed or the request names, and those connected to them.
+    fn create_schema_scope(&self, states: &MergeStates, plan: &MergePlan) -> SchemaScope {
+        let Sides { base, source, target } = states.get_schemas();
+        let schemas = [target, &plan.schema, base, source];
+        let mut ids = BTreeSet::from_iter(plan.tables.iter().map(|plan| plan.get_table().id));
+        for table in schemas.into_iter().flat_map(Schema::list_tables) {
+            let [target, result, base, source] = schemas.map(|it| it.find_table_by_id(table.id));
+            // The overlap has the drops that conflict with changed rows.
+            let is_merged = target != result
+                || base != source
+                || plan.overlap.changed.may_contain(table, None)
+                || plan.units.contains_table(table.id)
+                || table.find_column("repository").is_some();
+            ids.extend(is_merged.then_some(table.id));
+        }
+        let mut names = BTreeSet::from_iter(self.resolutions.iter().map(|it| it.table.clone()));
+        if let MergeSource::Branch { tables: Some(tables), .. } = &self.source {
+            names.extend(tables.iter().cloned());
+        }
+        SchemaScope::new(ids, names, &schemas)
     }
 
     /// Opens the states, with `source_version` or the latest, and returns a plan that has its schema.
@@ -297,7 +327,9 @@ impl Merge {
                 let selection = ids.map(|ids| states.list_merged_identities(&ids));
                 let (targets, is_partial) = (slice::from_ref(&states.target), selection.is_some());
                 let ancestry = TableAncestry::read(&states.source, targets, is_partial).await?;
-                table_ancestry = ancestry.into_update(&states.target, selection.as_deref());
+                table_ancestry = ancestry
+                    .into_update([&states.source, &states.target], selection.as_deref())
+                    .await?;
                 let kind = if is_partial { CommitKind::PartialMerge } else { CommitKind::Merge };
                 (states, kind, revision, updates)
             }
@@ -337,6 +369,7 @@ impl Merge {
             created_version: states.target.lineage.created_version,
             target_schema: Arc::clone(&states.target.schema),
             schema: Arc::clone(&states.target.schema),
+            schema_scope: None,
             ancestor_updates,
             table_ancestry,
             adoption: None,
@@ -400,6 +433,7 @@ impl Merge {
         let schema = SchemaMerger { schemas, modified_items, conflicts }.merge();
         conflicts.check()?;
         plan.overlap = states.base.find_schema_overlap(schemas, &schema, modified_items);
+        plan.overlap.has_schema_conflict = conflicts.resolved_count > 0;
         policy.add_rows(&self.resolutions, schemas, &schema)?;
         (plan.schema, plan.policy) = (Arc::new(schema), Arc::new(policy));
         plan.outcome.resolved_count = conflicts.resolved_count;

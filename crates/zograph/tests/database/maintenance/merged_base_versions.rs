@@ -353,3 +353,102 @@ async fn changes_are_ordered_by_the_ancestors_of_their_table_after_a_partial_mer
     process.merge("right", "left", "source").await.unwrap();
     assert_eq!(read_contents(&process, "left").await, expected);
 }
+
+/// `right` and `cleanup` make one change, and `left` undoes it. `right` gets that commit through a merge
+/// whose two bases each have the change, so it keeps the change although no side of that merge has written it.
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_change_that_an_earlier_merge_of_two_bases_has_hidden() {
+    for history in HISTORIES {
+        let (cluster, process) = create_branches().await;
+        for branch in ["right", "cleanup"] {
+            run_script(&process, branch, ROW_CHANGES[0]).await;
+        }
+        process.merge("cleanup", "draft", "fail").await.unwrap();
+        run_script(&process, "draft", ROW_CHANGES[2]).await;
+        process.merge("right", "left", "fail").await.unwrap();
+        run_script(&process, "left", "MATCH (n:Note) SET n.size = 0").await;
+        for [source, target] in
+            [["cleanup", "right"], ["left", "draft"], ["right", "left"], ["draft", "right"]]
+        {
+            process.merge(source, target, "fail").await.unwrap();
+        }
+        process.commit_fragment("draft", json!([])).await;
+        process.compact(json!({"branch": "draft", "include_inherited": true})).await;
+        let process = extend_history(&cluster, process, history).await;
+        let code = process.merge("right", "left", "fail").await.err().map(|error| error.code);
+        assert_eq!(code, Some(ErrorCode::Conflict), "{history:?}");
+    }
+}
+
+/// The bases each have their own table `Memo`. `right` has made them one, and `left` has dropped the first.
+#[tokio::test(start_paused = true)]
+async fn the_drop_of_a_table_that_the_other_side_has_unified_is_an_own_change() {
+    let (_cluster, process) = create_branches().await;
+    for (branch, id) in [("draft", 1), ("cleanup", 2)] {
+        let script =
+            format!("CREATE NODE TABLE Memo(id INT64 PRIMARY KEY); CREATE (:Memo {{id: {id}}})");
+        run_script(&process, branch, &script).await;
+        process.merge(branch, "right", "fail").await.unwrap();
+    }
+    process.merge("draft", "left", "fail").await.unwrap();
+    run_script(&process, "left", "DROP TABLE Memo").await;
+    process.merge("cleanup", "left", "fail").await.unwrap();
+    process.merge("left", "right", "fail").await.unwrap();
+    let rows = process.dump("right", None).await.into_iter().filter(|it| it.0.0 == "Memo");
+    assert_eq!(Json::from_iter(rows.map(|(_, row)| row["id"].clone())), json!([2]));
+}
+
+/// `left` gets the size 0 from a merge, although its own last write and that of `draft` are 1. Before that, it
+/// has changed the row and changed it back, or resolved a conflict in another row.
+#[tokio::test(start_paused = true)]
+async fn a_value_that_a_side_has_only_merged_undoes_no_write() {
+    const UNDOING: &str = "MATCH (n:Note {id: 1}) SET n.size = 0";
+    let insert_note = |size| format!("CREATE (:Note {{id: 2, size: {size}}})");
+    for (has_resolution, history) in
+        [false, true].into_iter().flat_map(|it| HISTORIES.map(|other| (it, other)))
+    {
+        let (cluster, process) = create_branches().await;
+        for (source, target) in [("left", "right"), ("draft", "left")] {
+            run_script(&process, source, ROW_CHANGES[0]).await;
+            process.merge(source, target, "fail").await.unwrap();
+        }
+        run_script(&process, "left", &if has_resolution { insert_note(5) } else { UNDOING.into() })
+            .await;
+        run_script(&process, "cleanup", &insert_note(6)).await;
+        process.merge("cleanup", "left", "target").await.unwrap();
+        run_script(&process, "left", "MATCH (n:Note {id: 1}) SET n.size = 1").await;
+        for (script, target) in [(UNDOING, "left"), (ROW_CHANGES[0], "right")] {
+            run_script(&process, "draft", script).await;
+            process.merge("draft", target, "fail").await.unwrap();
+        }
+        let process = extend_history(&cluster, process, history).await;
+        let code = process.merge("left", "right", "fail").await.err().map(|error| error.code);
+        assert_eq!(code, Some(ErrorCode::Conflict), "{has_resolution}, {history:?}");
+    }
+}
+
+/// Both sides have changed the row after they had both bases. The merge of `third` then gives its own version to
+/// the row of `left`.
+#[tokio::test(start_paused = true)]
+async fn a_merge_that_rewrites_a_row_does_not_hide_its_last_write() {
+    for script in
+        ["CREATE INDEX ON Note(size)", "UNWIND range(2, 1101) AS id CREATE (:Note {id: id})"]
+    {
+        let (cluster, process) = merge_reverted_change(ROW_CHANGES[0]).await;
+        process.fork("third", "main").await;
+        for (branch, script) in [
+            ("left", ROW_CHANGES[0]),
+            ("right", "MATCH (n:Note) SET n.size = 2"),
+            ("third", script),
+        ] {
+            run_script(&process, branch, script).await;
+        }
+        process.merge("third", "left", "fail").await.unwrap();
+        let process = extend_history(&cluster, process, History::Expired).await;
+        assert_error(
+            process.merge("right", "left", "fail").await,
+            ErrorCode::Conflict,
+            "unavailable",
+        );
+    }
+}

@@ -81,10 +81,13 @@ enum CommitKind {
     Write {
         parent: usize,
         span: usize,
+        /// The first commit of the branch.
+        incarnation: usize,
     },
     /// It may have omitted this table.
     Merge {
-        has_conflict: bool,
+        /// Whether each row of this table had a conflict.
+        conflicts: [bool; KEY_COUNT],
     },
 }
 
@@ -101,6 +104,8 @@ struct Model {
     commits: Vec<Commit>,
     /// The commit of each table.
     branches: BTreeMap<&'static str, [usize; TABLES.len()]>,
+    /// The first commit of each branch.
+    incarnations: BTreeMap<&'static str, usize>,
     /// The span of each branch whose last commit is a write.
     open_spans: BTreeMap<&'static str, usize>,
     /// The commits before this index may have expired.
@@ -117,10 +122,14 @@ impl Model {
 
     fn add_write(&mut self, branch: &'static str, tables: [[Row; KEY_COUNT]; TABLES.len()]) {
         let span = *self.open_spans.entry(branch).or_insert(self.commits.len());
-        let parents = self.branches[branch];
+        let (parents, incarnation) = (self.branches[branch], self.incarnations[branch]);
         let commits = std::array::from_fn(|index| {
             let parent = parents[index];
-            self.add_commit(tables[index], &[parent], CommitKind::Write { parent, span })
+            self.add_commit(
+                tables[index],
+                &[parent],
+                CommitKind::Write { parent, span, incarnation },
+            )
         });
         self.branches.insert(branch, commits);
     }
@@ -129,11 +138,11 @@ impl Model {
         self.branches[branch].map(|commit| self.commits[commit].rows)
     }
 
-    /// Returns whether each merge that `side` has and `other` lacks had a conflict.
-    fn list_own_merges(&self, [side, other]: [usize; 2]) -> Vec<bool> {
+    /// Returns the conflicts of each merge that `side` has and `other` lacks.
+    fn list_own_merges(&self, [side, other]: [usize; 2]) -> Vec<[bool; KEY_COUNT]> {
         let indexes = self.commits[side].ancestors.difference(&self.commits[other].ancestors);
         let find_merge = |index: &usize| match self.commits[*index].kind {
-            CommitKind::Merge { has_conflict } => Some(has_conflict),
+            CommitKind::Merge { conflicts } => Some(conflicts),
             _ => None,
         };
         indexes.filter_map(find_merge).collect()
@@ -173,7 +182,7 @@ impl Model {
     fn list_own_spans(&self, [side, other]: [usize; 2]) -> Vec<[usize; 2]> {
         let mut spans = BTreeMap::new();
         for index in &self.commits[side].ancestors - &self.commits[other].ancestors {
-            if let CommitKind::Write { parent, span } = self.commits[index].kind {
+            if let CommitKind::Write { parent, span, .. } = self.commits[index].kind {
                 spans.entry(span).or_insert([parent, index])[1] = index;
             }
         }
@@ -195,9 +204,18 @@ impl Model {
                 };
                 let changes =
                     spans.iter().filter(|it| project(get_row(it[0])) != project(get_row(it[1])));
-                differs(changes.clone().next().map_or(sides[0], |span| span[0]))
-                    && changes.into_iter().all(|span| has_bases(&span))
-                    && !(merges.contains(&true) && differs(sides[0]))
+                let mut last_values = BTreeMap::new();
+                for &[_, after] in changes.clone() {
+                    if let CommitKind::Write { incarnation, .. } = self.commits[after].kind {
+                        last_values.insert(incarnation, project(get_row(after)));
+                    }
+                }
+                let is_merged = differs(sides[0])
+                    && last_values.values().all(|value| *value != project(get_row(sides[0])));
+                (is_merged
+                    || differs(changes.clone().next().map_or(sides[0], |span| span[0]))
+                        && changes.into_iter().all(|span| has_bases(&span)))
+                    && !(merges.iter().any(|conflicts| conflicts[key]) && differs(sides[0]))
             };
             let may_be_absent = matches!(base, Row::Ambiguous { may_be_absent: true, .. });
             if bases.iter().all(|it| get_row(*it) == get_row(bases[0])) {
@@ -227,7 +245,7 @@ impl Model {
             merge_row(base[key], sides.map(|it| self.commits[it].rows[key]))
         });
         if self.list_own_spans([source, target]).is_empty()
-            && !self.list_own_merges([source, target]).contains(&true)
+            && !self.list_own_merges([source, target]).as_flattened().contains(&true)
         {
             let mut pairs = rows.iter().zip(self.commits[target].rows);
             let is_kept =
@@ -267,6 +285,7 @@ impl History {
         let commits =
             TABLES.map(|_| model.add_commit(Default::default(), &[], CommitKind::Creation));
         model.branches.insert("main", commits);
+        model.incarnations.insert("main", commits[0]);
         let (padding, steps) = ("x".repeat(padding_bytes), vec![format!("seed {seed}")]);
         Self { cluster, process, model, padding, steps }
     }
@@ -324,6 +343,7 @@ impl History {
             resolutions.map(|it| json!({"table": it["table"], "key": it["key"], "take": take})),
         );
         let (mut tables, mut conflict_count) = (self.model.get_tables(target), 0);
+        let mut row_conflicts = [[false; KEY_COUNT]; TABLES.len()];
         for &index in &selected {
             let parents = [commits[index], source_commits[index]];
             let (merged_rows, unverified_keys) = self.model.merge_commits(parents);
@@ -332,6 +352,7 @@ impl History {
                 let resolution = json!({"table": TABLES[index], "key": {"key": key}, "take": take});
                 let is_conflict = matches!(merged_rows[key], Row::Ambiguous { .. })
                     || unverified_keys.contains(&key) && resolutions.contains(&resolution);
+                row_conflicts[index][key] = is_conflict;
                 conflict_count += u64::from(is_conflict);
                 if is_conflict { sides[usize::from(takes_source)] } else { merged_rows[key] }
             });
@@ -339,7 +360,7 @@ impl History {
         let commits = std::array::from_fn(|index| {
             let parents = [commits[index], source_commits[index]];
             let parents = &parents[..1 + usize::from(selected.contains(&index))];
-            let kind = CommitKind::Merge { has_conflict: conflict_count > 0 };
+            let kind = CommitKind::Merge { conflicts: row_conflicts[index] };
             self.model.add_commit(tables[index], parents, kind)
         });
         self.model.branches.insert(target, commits);
@@ -394,6 +415,7 @@ impl History {
                     self.model.add_commit(rows, &[parent], CommitKind::Creation)
                 });
                 self.model.branches.insert(branch, commits);
+                self.model.incarnations.insert(branch, commits[0]);
             }
             0 | 1 if branch != "main" => {
                 self.steps.push(format!("delete {branch}"));

@@ -179,6 +179,7 @@ impl Base {
         let mut overlap = Overlap::default();
         for id in BTreeSet::from_iter(ids) {
             let versions = schemas.map(|schema| find_table(schema, id));
+            overlap.has_several_bases |= !matches!(self.get_table_base(id), Self::State(_));
             let is_sum = |field: &Field| {
                 let [base, source, target, result] = versions.map(|table| field.get_value(table));
                 (target == base && result == source) || (source == base && result == target)
@@ -187,7 +188,7 @@ impl Base {
             if items.iter().any(|item| item.0 == id)
                 || !(is_unchanged || list_fields(&versions).iter().all(is_sum))
             {
-                versions.iter().flatten().for_each(|table| overlap.insert_table(table));
+                versions.iter().flatten().for_each(|table| overlap.changed.insert_table(table));
             }
         }
         overlap
@@ -295,7 +296,7 @@ impl VerifiedBase {
         let (history, spans) = match &side_history {
             SideHistory::SingleMerge => return Ok(Verdict::Equal),
             SideHistory::Available(history) => {
-                (&**history, history.open_spans(database).await?.unwrap_or_default().to_vec())
+                (&**history, history.open_spans(database).await?.unwrap_or_default())
             }
             SideHistory::Unavailable(history) => {
                 let mut values = versions.iter().filter_map(|table| field.get_value(*table));
@@ -322,14 +323,14 @@ impl VerifiedBase {
                 {
                     return Ok(Verdict::Equal);
                 }
-                match self.read_all_spans(history, row).await? {
+                match self.open_all_spans(history).await? {
                     Some(spans) => spans,
                     None => return Ok(Verdict::Unknown),
                 }
             }
         };
         let mut changes = ValueChanges::new(own != base);
-        for states in &spans {
+        for states in spans {
             let schemas = states.each_ref().map(|it| earlier_schemas.translate_schema(it));
             let [before, after] = schemas.each_ref().map(|it| field.get_value(find_table(it, id)));
             if before != after {
@@ -340,7 +341,8 @@ impl VerifiedBase {
                 );
             }
         }
-        let is_different = self.had_other_value(history, table, changes).await?;
+        let is_different = self.had_other_value(table, changes).await?
+            && !(own != base && history.has_resolved_conflict(database).await?);
         Ok(if is_different { Verdict::Different } else { Verdict::Equal })
     }
 }

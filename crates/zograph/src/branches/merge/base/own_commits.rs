@@ -13,7 +13,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use zograph_commit::{ErrorCode, Result, format::WriteRecord};
+use zograph_commit::{ErrorCode, LogEntry, Result, format::WriteRecord};
 use zograph_graph::{Identity, Schema, TableSchema};
 use zograph_store::boxed_future;
 
@@ -35,8 +35,9 @@ use crate::{
 const MAX_MERGE_COUNT: usize = 64;
 /// More own commits of a side count as unavailable, because their log is read.
 pub(super) const MAX_COMMIT_COUNT: u64 = 100_000;
-/// The spans that [`History::open_changing_spans`] opens at once.
-const MAX_CONCURRENT_SPAN_COUNT: usize = 4;
+/// Replaces [`MAX_MERGE_COUNT`] for the spans of a value that nothing else decides.
+const MAX_OPEN_SPAN_COUNT: usize = 256;
+const MAX_CONCURRENT_SPAN_COUNT: usize = 8;
 /// The memory of one merge in a [`LogSummary`], besides its names.
 const MERGE_BYTES: usize = 192;
 
@@ -59,11 +60,9 @@ pub(super) struct History {
     summary: OnceCell<Option<LogSummary>>,
     has_resolved_conflict: OnceCell<bool>,
     span_states: OnceCell<Option<Vec<[State; 2]>>>,
-    /// [`MAX_MERGE_COUNT`] does not apply, and the summary has its `parents` and `overlap`.
+    /// [`MAX_MERGE_COUNT`] does not apply, and the summary has its `parents`.
     is_unlimited: bool,
     unlimited: OnceLock<Box<History>>,
-    /// Set once a state around a span has been unavailable.
-    has_unavailable_span: OnceLock<()>,
 }
 
 #[derive(Default)]
@@ -175,7 +174,10 @@ impl OwnCommits {
     ) -> Result<bool> {
         let Some(history) = self.find_history(&table.identities).await? else { return Ok(false) };
         if history.may_have_resolved_conflict(database).await?
-            && history.may_have_overlap(database, &TableRow { table, key: Some(key) }).await?
+            && history
+                .find_overlap(database)
+                .await?
+                .is_none_or(|it| it.may_have_resolved(table, key))
         {
             return Ok(false);
         }
@@ -223,7 +225,7 @@ impl History {
                 if !matches!(kind, CommitKind::Merge | CommitKind::PartialMerge) {
                     continue;
                 }
-                match overlap.filter(|_| self.is_unlimited) {
+                match overlap {
                     Some(overlap) => {
                         reserve_batch(2 * overlap.len())?;
                         summary.overlap.extend(decode_stored("log entry", overlap)?);
@@ -257,16 +259,24 @@ impl History {
         Ok(Some(summary))
     }
 
-    /// Returns whether both sides of one of these merges may have changed `row`.
-    pub(super) async fn may_have_overlap(
+    /// Returns the overlap of all these merges, if it is known.
+    pub(super) async fn find_overlap(&self, database: &Database) -> Result<Option<&Overlap>> {
+        let Some(history) = self.remove_merge_limit() else { return Ok(None) };
+        let summary = history.summarize_log(database).await?;
+        Ok(summary.filter(|summary| !summary.has_unknown_overlap).map(|summary| &summary.overlap))
+    }
+
+    /// Like [`Self::has_resolved_conflict`], for the row `key` of `table`.
+    pub(super) async fn has_resolved_row(
         &self,
         database: &Database,
-        row: &TableRow<'_>,
+        table: &TableSchema,
+        key: &[u8],
     ) -> Result<bool> {
-        let Some(history) = self.remove_merge_limit() else { return Ok(true) };
-        Ok(history.summarize_log(database).await?.is_none_or(|summary| {
-            summary.has_unknown_overlap || summary.overlap.may_contain(row.table, row.key)
-        }))
+        match self.summarize_log(database).await?.filter(|summary| !summary.has_unknown_overlap) {
+            Some(summary) => Ok(summary.overlap.may_have_resolved(table, key)),
+            None => self.has_resolved_conflict(database).await,
+        }
     }
 
     async fn may_have_resolved_conflict(&self, database: &Database) -> Result<bool> {
@@ -302,21 +312,28 @@ impl History {
     ) -> Result<LastWrite> {
         let (mut state, mut is_merged) = (side.clone(), false);
         loop {
-            let Some(commit) = self.find_last_write(database, &state, row).await? else {
+            let Some(entry) = self.find_last_write(database, &state, row).await? else {
                 return Ok(LastWrite::Unknown);
-            };
-            let source = match commit.as_ref().map(|commit| (commit.kind, find_source(commit))) {
-                None => None,
-                Some((CommitKind::Commit, _)) if !is_merged => return Ok(LastWrite::Own),
-                Some((CommitKind::CreateBranch, source)) => source,
-                Some((CommitKind::Merge | CommitKind::PartialMerge, source)) => {
-                    is_merged = true;
-                    source
-                }
-                Some(_) => return Ok(LastWrite::Unknown),
             };
             let is_own =
                 |it: &Revision| self.ranges.iter().any(|range| list_revisions(range).contains(it));
+            let mut source = None;
+            if let Some(entry) = entry {
+                let commit = describe_commit(&state.revision.branch, entry.clone())?;
+                source = find_source(&commit);
+                match commit.kind {
+                    CommitKind::Commit if !is_merged => return Ok(LastWrite::Own),
+                    CommitKind::CreateBranch => {}
+                    // A rewrite by the merge of an own commit can hide a write after the merges of all bases.
+                    CommitKind::Merge | CommitKind::PartialMerge
+                        if !(source.as_ref().is_some_and(is_own)
+                            && may_have_rewritten(&entry, row)?) =>
+                    {
+                        is_merged = true
+                    }
+                    _ => return Ok(LastWrite::Unknown),
+                }
+            }
             let Some(source) = source.filter(is_own) else {
                 return Ok(if is_merged { LastWrite::Merged } else { LastWrite::Inherited });
             };
@@ -334,7 +351,7 @@ impl History {
         database: &Database,
         state: &State,
         &TableRow { table, key }: &TableRow<'_>,
-    ) -> Result<Option<Option<CommitInfo>>> {
+    ) -> Result<Option<Option<LogEntry>>> {
         let incarnation = state.to_ancestor().0;
         let Some(range) = self.ranges.iter().find(|range| range.incarnation == incarnation) else {
             return Ok(Some(None));
@@ -356,7 +373,7 @@ impl History {
             return Ok(None);
         }
         let entry = database.get_branch(&incarnation.branch)?.read_log_entry(version).await?;
-        Ok(Some(Some(describe_commit(&incarnation.branch, entry)?)))
+        Ok(Some(Some(entry)))
     }
 
     /// Returns whether the commits `side` have merged or forked no state before `base`, whose own commits
@@ -395,51 +412,18 @@ impl History {
         Ok(true)
     }
 
-    /// Returns the states around the spans that have changed `row` or the schema, or `None` if a span is
-    /// unavailable. It keeps no other state open, so it suits any number of spans.
-    #[boxed_future]
-    pub(super) async fn open_changing_spans(
-        &self,
-        database: &Database,
-        &TableRow { table, key }: &TableRow<'_>,
-    ) -> Result<Option<Vec<[State; 2]>>> {
+    /// Returns the states before and after each span, or `None` if they are too many or some are unavailable.
+    pub(super) async fn open_spans(&self, database: &Database) -> Result<Option<&[[State; 2]]>> {
         let summary = self.summarize_log(database).await?;
-        let Some(LogSummary { spans, .. }) =
-            summary.filter(|_| self.has_unavailable_span.get().is_none())
+        let Some(LogSummary { spans, .. }) = summary
+            .filter(|summary| !self.is_unlimited || summary.spans.len() <= MAX_OPEN_SPAN_COUNT)
         else {
             return Ok(None);
         };
-        let open_if_changing = |index: usize| async move {
-            let [before, after] = open_span(database, &spans[index]).await?;
-            let mut is_changing = before.schema != after.schema;
-            if let (Some(key), Some(TableSchema { id, .. }), false) =
-                (key, before.find_table_by_identities(&table.identities), is_changing)
-            {
-                is_changing =
-                    before.get_value(*id, key).await? != after.get_value(*id, key).await?;
-            }
-            Ok(is_changing.then_some([before, after]))
-        };
-        let states = stream::iter(0..spans.len())
-            .map(open_if_changing)
-            .buffered(MAX_CONCURRENT_SPAN_COUNT)
-            .try_filter_map(|states| std::future::ready(Ok(states)));
-        let states = ignore_unavailable(states.try_collect().await.map(Some))?;
-        if states.is_none() {
-            _ = self.has_unavailable_span.set(());
-        }
-        Ok(states)
-    }
-
-    /// Returns the states before and after each span, or `None` if some are unavailable.
-    pub(super) async fn open_spans(&self, database: &Database) -> Result<Option<&[[State; 2]]>> {
-        let Some(summary) = self.summarize_log(database).await? else { return Ok(None) };
         let open_states = async {
-            let mut states = Vec::new();
-            for span in &summary.spans {
-                states.push(open_span(database, span).await?);
-            }
-            Ok(Some(states))
+            let states =
+                stream::iter(0..spans.len()).map(|index| open_span(database, &spans[index]));
+            states.buffered(MAX_CONCURRENT_SPAN_COUNT).try_collect().await.map(Some)
         };
         let open_available = || async { ignore_unavailable(Box::pin(open_states).await) };
         Ok(self.span_states.get_or_try_init(open_available).await?.as_deref())
@@ -452,6 +436,13 @@ async fn open_span(
 ) -> Result<[State; 2]> {
     let [before, after] = versions.map(|version| database.open_state(name, Some(version)));
     Ok(futures::try_join!(before, after)?.into())
+}
+
+/// Returns whether the merge `entry` may have given its version to `row` without changing it.
+fn may_have_rewritten(entry: &LogEntry, row: &TableRow<'_>) -> Result<bool> {
+    let Some(overlap) = CommitDetails::decode_attachment(entry)?.1 else { return Ok(true) };
+    let overlap: Overlap = decode_stored("log entry", overlap)?;
+    Ok(overlap.is_adoption || row.key.is_some() && overlap.rewritten.has_entry(row.table, None))
 }
 
 /// Returns the state that `commit` has merged or forked.

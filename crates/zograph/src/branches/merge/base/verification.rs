@@ -4,7 +4,7 @@
 //! of the bases has. A later change to the latter would then look like no change, and be undone. So
 //! a value is ambiguous if a side had another one before its own commits changed it. If those commits
 //! are many or unavailable, the versions of the row in the side and in the bases can rule that out. Otherwise
-//! all of them are read, and the value is unknown if one has expired.
+//! more of them are read, and the value is unknown if one has expired or they are still too many.
 
 use std::{
     borrow::Cow,
@@ -30,7 +30,9 @@ use crate::{
     branches::{
         merge::{
             drops::DroppedItem,
+            overlap::Overlap,
             rows::{BaseValue, RowMerger},
+            units::UnitHashes,
         },
         state::State,
     },
@@ -48,6 +50,8 @@ pub(super) struct MergeSides {
     pub(super) sides: [(State, OwnCommits); 2],
     /// The results of [`VerifiedBase::count_commits_after_bases`].
     commit_counts: Mutex<BTreeMap<(Revision, TableId), Option<u64>>>,
+    /// The rows whose base depends on the present value of a side.
+    dependent_rows: Mutex<UnitHashes>,
 }
 
 /// The merge of several bases, with further ambiguous values and definitions.
@@ -98,7 +102,12 @@ impl MergeSides {
         let [second_commits, first_commits] =
             OwnCommits::create_pair(&Arc::from([first.clone(), second.clone()]), 1);
         let sides = [(first.clone(), first_commits), (second.clone(), second_commits)];
-        Arc::new(Self { database: database.clone(), sides, commit_counts: Mutex::default() })
+        Arc::new(Self {
+            database: database.clone(),
+            sides,
+            commit_counts: Mutex::default(),
+            dependent_rows: Mutex::default(),
+        })
     }
 }
 
@@ -126,6 +135,20 @@ impl Base {
     /// changed it.
     pub(in crate::branches) fn is_definition_unverified(&self, id: TableId) -> bool {
         matches!(self.get_table_base(id), Self::Verified(it) if it.unverified_tables.contains(&id))
+    }
+
+    /// Returns the rows that have been read so far, and whose base a later commit of a side can change.
+    pub(in crate::branches::merge) fn take_dependent_rows(&self) -> UnitHashes {
+        match self {
+            Self::Verified(verified) => std::mem::take(&mut verified.sides.dependent_rows.lock()),
+            Self::ByTable(bases) => {
+                bases.list_bases().fold(UnitHashes::default(), |mut rows, base| {
+                    rows.extend(base.take_dependent_rows());
+                    rows
+                })
+            }
+            _ => UnitHashes::default(),
+        }
     }
 
     /// Lists the tables of all merge bases, if there are several.
@@ -156,16 +179,17 @@ fn share_identity(left: &ColumnSchema, right: &ColumnSchema) -> bool {
     left.identities.iter().any(|identity| right.identities.contains(identity))
 }
 
-/// Returns `table` with the identities that it and its columns have before any of `spans`. A restore
-/// can have separated objects that a merge had made one.
+/// Returns `table` with the identities that it and its columns have in `base` and before any of `spans`. The
+/// other side can have made two objects one, and a restore can have separated them.
 fn add_earlier_identities<'a>(
     table: &'a TableSchema,
+    base: &TableSchema,
     spans: &[[State; 2]],
 ) -> Cow<'a, TableSchema> {
     let mut result = Cow::Borrowed(table);
-    for [before, _] in spans {
-        let earlier = before.find_table_by_identities(&table.identities);
-        let Some(earlier) = earlier.filter(|earlier| *earlier != table) else { continue };
+    let tables =
+        spans.iter().filter_map(|[before, _]| before.find_table_by_identities(&table.identities));
+    for earlier in tables.chain([base]).filter(|earlier| *earlier != table) {
         let result = result.to_mut();
         result.identities.extend(&earlier.identities);
         for column in &mut result.columns {
@@ -193,6 +217,16 @@ async fn read_row(state: &State, table: &TableSchema, key: &[u8]) -> Result<RowV
         }
     }
     Ok(values)
+}
+
+async fn find_overlap<'a>(
+    database: &Database,
+    history: Option<&'a History>,
+) -> Result<Option<&'a Overlap>> {
+    match history {
+        Some(history) => history.find_overlap(database).await,
+        None => Ok(None),
+    }
 }
 
 fn decode_base_row(table: &TableSchema, key: &[u8], value: &BaseValue) -> Result<RowValues> {
@@ -278,11 +312,10 @@ impl VerifiedBase {
             if !self.may_have_had_other_row(table, key, &value, index, history).await? {
                 continue;
             }
-            let row = &TableRow { table: side.schema.get_table_by_id(id)?, key: Some(key) };
-            let Some((history, spans)) = self.read_all_spans(history, row).await? else {
+            let Some((history, spans)) = self.open_all_spans(history).await? else {
                 return Ok(BaseValue::Unknown);
             };
-            let columns = self.compare_side(table, key, &value, side, (history, &spans)).await?;
+            let columns = self.compare_side(table, key, &value, side, (history, spans)).await?;
             value = mark_columns(table, key, value, &columns)?;
         }
         Ok(value)
@@ -310,8 +343,9 @@ impl VerifiedBase {
     }
 
     /// Returns whether the value of `row` in a side cannot depend on the versions that its own commits `side`
-    /// have merged. That holds if those have seen writes of only one base, or if none has merged two changes
-    /// of the row. `writer_indexes` are those of the bases that have the merged value.
+    /// have merged. That needs merges that have not combined two changes of the row. If their log entries
+    /// cannot tell, it holds if they have seen writes of only one base. `writer_indexes` are those of the bases
+    /// that have the merged value.
     #[boxed_future]
     pub(super) async fn is_order_irrelevant(
         &self,
@@ -320,6 +354,15 @@ impl VerifiedBase {
         side: Option<&History>,
     ) -> Result<bool> {
         let (database, states) = (&self.sides.database, self.base.list_states());
+        if let Some(Overlap { changed, has_several_bases, .. }) =
+            find_overlap(database, side).await?
+        {
+            if !has_several_bases && !changed.may_contain(row.table, row.key) {
+                return Ok(true);
+            } else if row.key.is_some() && changed.has_entry(row.table, row.key) {
+                return Ok(false);
+            }
+        }
         'writers: for writer_index in writer_indexes {
             for index in (0..states.len()).filter(|index| *index != writer_index) {
                 let state = states[index];
@@ -337,22 +380,16 @@ impl VerifiedBase {
             }
             return Ok(true);
         }
-        Ok(match side {
-            Some(side) => !side.may_have_overlap(database, row).await?,
-            None => false,
-        })
+        Ok(false)
     }
 
-    /// Returns `history` without its limit on merges, and the spans that have changed `row`, unless some of
-    /// its commits are unavailable.
-    pub(super) async fn read_all_spans<'a>(
+    /// Returns `history` without its limit on merges, and the states around its spans, if those are available.
+    pub(super) async fn open_all_spans<'a>(
         &self,
         history: Option<&'a History>,
-        row: &TableRow<'_>,
-    ) -> Result<Option<(&'a History, Vec<[State; 2]>)>> {
+    ) -> Result<Option<(&'a History, &'a [[State; 2]])>> {
         let Some(history) = history.and_then(History::remove_merge_limit) else { return Ok(None) };
-        let spans = history.open_changing_spans(&self.sides.database, row).await?;
-        Ok(spans.map(|spans| (history, spans)))
+        Ok(history.open_spans(&self.sides.database).await?.map(|spans| (history, spans)))
     }
 
     pub(super) async fn open_history(
@@ -386,7 +423,8 @@ impl VerifiedBase {
     ) -> Result<Vec<ColumnId>> {
         let (side_table, base_row) =
             (side.schema.get_table_by_id(table.id)?, decode_base_row(table, key, value)?);
-        let (span_table, mut row_changes) = (add_earlier_identities(side_table, spans), Vec::new());
+        let (span_table, mut row_changes) =
+            (add_earlier_identities(side_table, table, spans), Vec::new());
         for states in spans {
             let [before, after] = states.each_ref().map(|it| read_row(it, &span_table, key));
             let (before, after) = futures::try_join!(before, after)?;
@@ -398,15 +436,32 @@ impl VerifiedBase {
                 let (own, base) = (row[side_index].as_ref(), base_row[index].as_ref());
                 own != base && (index == 0 || own.and(base).is_some())
             };
-            let mut changes = ValueChanges::new(differs_from_base(&side_row));
+            let is_different = differs_from_base(&side_row);
+            let mut changes = ValueChanges::new(is_different);
+            // The version of the last change of each incarnation, and whether the side has its result.
+            let mut last_changes = BTreeMap::new();
             for (state, before, after) in &row_changes {
                 if before[side_index] != after[side_index] {
                     let has_table =
-                        state.find_table_by_identities(&side_table.identities).is_some();
+                        state.find_table_by_identities(&span_table.identities).is_some();
                     changes.add_change(state, has_table, differs_from_base(before));
+                    let change =
+                        (state.revision.version, after[side_index] == side_row[side_index]);
+                    let last_change = last_changes.entry(state.to_ancestor().0).or_insert(change);
+                    *last_change = change.max(*last_change);
                 }
             }
-            if self.had_other_value(history, side_table, changes).await? {
+            // Then a merge has given the side its value, whatever its changes were before.
+            let is_merged = is_different
+                && changes.changes.iter().all(|&(_, has_table, _)| has_table)
+                && last_changes.values().all(|&(_, has_result)| !has_result);
+            if !is_merged && !self.had_other_value(side_table, changes).await? {
+                continue;
+            }
+            self.sides.dependent_rows.lock().insert(table.id, key);
+            // A resolution is a change too, and counts as one while the side differs from the base.
+            let database = &self.sides.database;
+            if !(is_different && history.has_resolved_row(database, &span_table, key).await?) {
                 columns.push(table.columns[index].id);
             }
         }
@@ -462,11 +517,18 @@ impl VerifiedBase {
                         && versions.iter().any(|(_, version)| version[index] == *own)
                 }
             };
-            has_base_value
-                && may_have_differed
-                && *own != other_row[index]
-                && versions.windows(2).any(|pair| pair[0].1[index] != pair[1].1[index])
+            has_base_value && may_have_differed && *own != other_row[index]
         });
+        let is_disputed = |&(index, _): &(usize, usize)| {
+            versions.windows(2).any(|it| it[0].1[index] != it[1].1[index])
+        };
+        if !columns.iter().all(is_disputed) {
+            // Where the bases agree, only a resolution can have given the side another value.
+            let overlap = find_overlap(database, history).await?;
+            if overlap.is_none_or(|overlap| !overlap.may_have_resolved(table, key)) {
+                columns.retain(is_disputed);
+            }
+        }
         if columns.is_empty() {
             return Ok(false);
         }
@@ -478,7 +540,6 @@ impl VerifiedBase {
     /// Returns whether a side differed from the base once it had merged all bases, before `changes`.
     pub(super) async fn had_other_value(
         &self,
-        history: &History,
         table: &TableSchema,
         ValueChanges { is_different, changes }: ValueChanges<'_>,
     ) -> Result<bool> {
@@ -496,11 +557,7 @@ impl VerifiedBase {
                 _ => return Ok(false),
             }
         }
-        if order_keys.into_iter().min().is_some_and(|(_, was_equal)| was_equal) {
-            return Ok(false);
-        }
-        // A resolution is a change too, and counts as one while the side differs from the base.
-        Ok(!is_different || !history.has_resolved_conflict(&self.sides.database).await?)
+        Ok(order_keys.into_iter().min().is_none_or(|(_, was_equal)| !was_equal))
     }
 
     /// Counts the ancestors of `state` in `table` that no merge base has. Returns `None` unless every merge

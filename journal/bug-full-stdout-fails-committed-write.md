@@ -7,8 +7,10 @@
 
 **Cause.** Only a closed stdout was kept apart from the errors of the command, and notes used `eprintln!`.
 
-**Fix.** Printing a line cannot fail. The command runs to its end, and then reports that it has succeeded but lost its output. Notes ignore a failure of stderr.
+**Fix.** Printing a line cannot fail. The command runs to its end, and then reports that it has succeeded but lost its output. A script stops after that statement. Notes ignore a failure of stderr.
+
+**Failed attempt.** Running the rest of the script, as after a closed stdout, would delete rows whose export was just lost, as a model tester pointed out.
 
 **Cost.** None.
 
-**Test.** `a_full_disk_for_the_output_interrupts_no_command`.
+**Test.** `a_full_disk_for_the_output_hides_no_effect`.

@@ -53,9 +53,14 @@ pub(crate) fn print_line(text: &str) {
     }
 }
 
+/// Returns why [`print_line`] has lost output, if it has.
+pub(crate) fn find_print_error() -> Option<&'static anyhow::Error> {
+    PRINT_ERROR.get()
+}
+
 /// Fails if [`print_line`] has lost output of a command that has succeeded.
 pub(crate) fn check_printed_lines() -> Result<()> {
-    match PRINT_ERROR.get() {
+    match find_print_error() {
         Some(error) => bail!(
             "the command has succeeded and any write of it has taken effect, but its output was \
              not printed: {error}"

@@ -8,7 +8,7 @@ mod transaction;
 use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use axum::http::Method;
 use serde_json::Value as Json;
 use zograph::query::{
@@ -26,7 +26,7 @@ use super::{
 };
 use crate::client::IfMissing;
 use crate::input::read_text;
-use crate::output::{escape_controls, format_table, is_closed_stdout};
+use crate::output::{escape_controls, find_print_error, format_table, is_closed_stdout};
 
 const EXPIRED_ROWS_NOTICE: &str = "the returned rows have expired";
 
@@ -163,6 +163,14 @@ async fn run_script(arguments: QueryArguments, client: &Client, output: Output) 
     }
     let mut stream_result = Ok(());
     for (position, statement) in statements.iter().enumerate() {
+        // A later statement may delete the rows whose output was lost.
+        if let Some(error) = find_print_error() {
+            bail!(
+                "statement {position} of {} has taken effect, but its output was not printed, so the \
+                 later ones were not run: {error}",
+                statements.len()
+            );
+        }
         let result = run_statement(statement, &template, client, output).await;
         if result.as_ref().is_err_and(is_closed_stdout) {
             stream_result = result;

@@ -317,7 +317,7 @@ async fn a_closed_stdout_changes_neither_the_effects_nor_the_exit_code() {
 }
 
 #[tokio::test]
-async fn a_full_disk_for_the_output_interrupts_no_command() {
+async fn a_full_disk_for_the_output_hides_no_effect() {
     let directory = tempfile::tempdir().unwrap();
     let create_local_command = |arguments: &[&str]| {
         let mut command = create_command(arguments);
@@ -325,14 +325,18 @@ async fn a_full_disk_for_the_output_interrupts_no_command() {
         command
     };
     let open_full_device = || std::fs::File::create("/dev/full").unwrap();
-    let script = "CREATE NODE TABLE Package(name STRING PRIMARY KEY); \
-                  CREATE (:Package {name: '@types/node'})";
-    let mut query = create_local_command(&["query", script]);
-    let child = query.stdout(open_full_device()).stderr(Stdio::piped()).spawn().unwrap();
-    let outcome = child.wait_with_output().await.unwrap();
-    let message = String::from_utf8(outcome.stderr).unwrap();
-    assert!(message.contains("has taken effect, but its output was not printed"), "{message}");
-    assert_eq!(outcome.status.code(), Some(1));
+    for (script, subject) in [
+        ("CREATE NODE TABLE Package(name STRING PRIMARY KEY)", "any write of it"),
+        ("CREATE (:Package {name: '@types/node'}); MATCH (p:Package) DELETE p", "statement 1 of 2"),
+    ] {
+        let mut query = create_local_command(&["query", script]);
+        let child = query.stdout(open_full_device()).stderr(Stdio::piped()).spawn().unwrap();
+        let outcome = child.wait_with_output().await.unwrap();
+        let message = String::from_utf8(outcome.stderr).unwrap();
+        let expected = format!("{subject} has taken effect, but its output was not printed");
+        assert!(message.contains(&expected), "{message}");
+        assert_eq!(outcome.status.code(), Some(1));
+    }
     let mut query = create_local_command(&["query", "MATCH (p:Package) RETURN count(p)", "--json"]);
     assert_eq!(run_command(&mut query, "").await.into_json()["rows"], json!([[1]]));
 

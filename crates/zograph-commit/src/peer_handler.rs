@@ -136,6 +136,12 @@ async fn answer_as_committer(
             }
         }
         PeerRequest::Ping => PeerResponse::Acknowledged,
+        PeerRequest::FindUnpublishedCommit { time_ms } => {
+            match Box::pin(branch.has_unpublished_commit(time_ms)).await? {
+                true => PeerResponse::Busy,
+                false => PeerResponse::Acknowledged,
+            }
+        }
         PeerRequest::AnnounceTransfer => {
             committer.record_transfer();
             PeerResponse::Acknowledged

@@ -10,12 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{StoreError, boxed_future};
 
 use crate::context::MAX_PUBLICATION_DELAY_MS;
 use crate::format::{Bounds, Head, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
 use crate::name_catalog::NameSelection;
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
+use crate::peer::{PeerRequest, PeerResponse};
 use crate::{Branch, ChangeId, Error, ErrorCode, MAIN_BRANCH, Node, Result, Snapshot};
 
 /// The retention of a database whose `main` has no setting.
@@ -26,6 +28,9 @@ const EXPIRY_TIMEOUT_MS: u64 = 30_000;
 
 /// A commit that has yet to arrive can get a time that is this far in the past.
 const COMMIT_TIME_LAG_MS: u64 = 1000;
+
+/// A read holds its permit while it waits for a commit.
+const MAX_PUBLICATION_WAIT: Duration = Duration::from_secs(1);
 
 const MAX_CONCURRENT_HEADS: usize = 256;
 
@@ -63,18 +68,49 @@ impl Branch {
         self.read_system_trees(|snapshot| async move { snapshot.read_retention().await }).await
     }
 
-    /// Waits until every commit with a time of at most `time_ms` is published or can never be. A commit
-    /// gets its time before its publication, which a slow store or a failed committer delays. A process
-    /// without a route to the committer does not wait, because it would have to write to the store.
+    /// Whether this process has given a commit a time of at most `time_ms`, and has yet to publish it.
+    pub(crate) async fn has_unpublished_commit(&self, time_ms: u64) -> Result<bool> {
+        let snapshot = self.0.router.role.get_committer().and_then(|it| it.get_speculative_state());
+        let next_version = self.0.heads.get_latest().map(|stored| stored.head.state.version + 1);
+        match snapshot.zip(next_version).filter(|(it, version)| it.version() >= *version) {
+            Some((snapshot, version)) => {
+                Ok(snapshot.read_log_entry(version).await?.time_ms <= time_ms)
+            }
+            None => Ok(false),
+        }
+    }
+
+    /// Asks the committer for [`has_unpublished_commit`](Self::has_unpublished_commit). Only a swap could
+    /// exclude the commits of one that does not answer, and a read must not write.
+    async fn expects_commit(&self, time_ms: u64) -> Result<bool> {
+        let peers = &self.0.peers;
+        let stored = self.read_head().await?;
+        let Some(stored) = stored.filter(|it| it.head.state.time_ms <= time_ms) else {
+            return Ok(false);
+        };
+        if !peers.has_remote_committer(&stored.head) {
+            return self.has_unpublished_commit(time_ms).await;
+        }
+        let call =
+            peers.call_committer(&stored.head, PeerRequest::FindUnpublishedCommit { time_ms });
+        let response = timeout(peers.get_peer_read_timeout(), call).await;
+        Ok(matches!(response, Ok(Some(Ok(PeerResponse::Busy)))))
+    }
+
+    /// Waits for the commits with a time of at most `time_ms`, whose publication a slow store can delay.
     async fn wait_for_earlier_commits(&self, time_ms: u64) -> Result<()> {
-        let age_ms = self.store().estimate_max_clock_ms().saturating_sub(time_ms);
-        if (COMMIT_TIME_LAG_MS..MAX_PUBLICATION_DELAY_MS).contains(&age_ms)
-            && let Some(stored) = self.read_head().await?
-            && stored.head.state.time_ms <= time_ms
-            && (self.0.peers.has_route(&stored.head)
-                || self.0.router.role.get_committer().is_some())
-        {
-            self.replace_silent_committer().await?;
+        let (start, now_ms) = (Instant::now(), self.store().estimate_max_clock_ms());
+        let is_recent = (COMMIT_TIME_LAG_MS..MAX_PUBLICATION_DELAY_MS)
+            .contains(&now_ms.saturating_sub(time_ms));
+        while is_recent && self.expects_commit(time_ms).await? {
+            if start.elapsed() >= MAX_PUBLICATION_WAIT {
+                let message = format!(
+                    "branch {:?} has yet to publish a commit from before the requested time",
+                    self.name().as_str()
+                );
+                return Err(Error::new(ErrorCode::Unavailable, message));
+            }
+            sleep(MAX_PUBLICATION_WAIT / 10).await;
         }
         Ok(())
     }

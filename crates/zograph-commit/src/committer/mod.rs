@@ -246,6 +246,11 @@ impl Committer {
         *self.publication.lock()
     }
 
+    /// The state after every sequenced record, published or not; `None` while it loads.
+    pub(crate) fn get_speculative_state(&self) -> Option<Snapshot> {
+        self.speculative.borrow().clone()
+    }
+
     pub(crate) fn get_generation(&self) -> u64 {
         self.attempts.lock().get_generation()
     }

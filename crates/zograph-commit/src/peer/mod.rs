@@ -110,6 +110,10 @@ pub(crate) enum PeerRequest {
     CheckFiles,
     /// Says that a large `Submit` is in transit.
     AnnounceTransfer,
+    /// `Busy` means that a commit with at most this time has yet to be published.
+    FindUnpublishedCommit {
+        time_ms: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

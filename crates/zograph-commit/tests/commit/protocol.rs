@@ -249,17 +249,32 @@ async fn a_first_read_does_not_wait_for_a_member_list_that_hangs() {
 
 #[tokio::test(start_paused = true)]
 async fn a_large_write_on_a_slow_link_commits_and_does_not_move_the_role() -> Result<()> {
+    check_large_write(14_000_000, 2_000_000).await
+}
+
+/// A known issue: a sender cannot tell a slower transfer from a lost connection.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outcome and the epochs")]
+async fn a_large_write_on_a_link_below_1_mb_per_s_does_not_move_the_role() {
+    check_large_write(3_500_000, 600_000).await.unwrap();
+}
+
+async fn check_large_write(byte_count: usize, bytes_per_s: u32) -> Result<()> {
     for sender in 1..6 {
         let cluster = start_cluster(6, true).await?;
         cluster.join_members().await;
         run_increments(&cluster, 0..6, 20.0, 8, 1).await?;
-        cluster.limit_call_bandwidth(2_000_000);
+        cluster.limit_call_bandwidth(bytes_per_s);
         let count_epochs =
             || [Counter::Claims, Counter::Takeovers].map(|it| cluster.sum_counter(it));
         let epoch_counts = count_epochs();
-        let payload = format!("add k {}", "x".repeat(14_000_000));
+        let payload = format!("add k {}", "x".repeat(byte_count));
         let outcome = cluster.get_main(sender)?.write(create_write("large", &payload)).await;
-        assert_eq!((outcome.map(drop), count_epochs()), (Ok(()), epoch_counts), "node {sender}");
+        assert_eq!(
+            (outcome.map(drop), count_epochs()),
+            (Ok(()), epoch_counts),
+            "the outcome and the epochs for node {sender}"
+        );
     }
     Ok(())
 }

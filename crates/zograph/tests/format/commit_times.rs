@@ -9,6 +9,7 @@ use zograph_commit::JobRequest;
 
 use crate::identity::{IDLE_DELAY, create_database, insert_row, send_call};
 use crate::process::SharedStore;
+use crate::restores::connect_processes;
 use crate::workload::{Objects, open_database};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -132,22 +133,62 @@ async fn a_commit_time_lags_by_at_most_a_second_and_a_round_trip_after_any_pause
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn the_version_at_a_past_time_does_not_change_when_a_delayed_commit_is_published() {
-    let (store, database) = create_expiring_branch().await;
-    let branch = database.node().get_branch("agent").unwrap();
-    let time_ms = database.store().runtime().read_wall_clock_ms() + 2000;
+/// Holds the swap of a commit for `delay_ms`. After 2 s, the process at `reader_index` finds the version at
+/// a time after that commit's: the committer, one that can call it, or one that cannot.
+async fn find_version_beside_delayed_commit(
+    reader_index: usize,
+    delay_ms: u64,
+) -> Option<ErrorCode> {
+    let (store, _) = create_expiring_branch().await;
+    sleep(IDLE_DELAY).await;
+    let [committer, peer] = connect_processes(&store, &store);
+    for name in ["first", "second"] {
+        insert_row(&committer, "main", name).await.unwrap();
+    }
+    let reader = [committer.clone(), peer, store.start_process()][reader_index].clone();
+    let branch = reader.node().get_branch("main").unwrap();
+    let time_ms = committer.store().runtime().read_wall_clock_ms() + 500;
+    branch.read_head().await.unwrap();
     let held_swaps = store.swap_lock.write().await;
     let release_swaps = async {
-        sleep(Duration::from_secs(6)).await;
+        sleep(Duration::from_millis(delay_ms)).await;
         drop(held_swaps);
     };
     let read = async {
-        sleep(Duration::from_secs(4)).await;
+        sleep(Duration::from_secs(2)).await;
         branch.find_version_at(time_ms).await
     };
     let (receipt, version, ()) =
-        futures::join!(insert_row(&database, "agent", "late"), read, release_swaps);
-    assert_eq!(receipt.unwrap()["version"], branch.find_version_at(time_ms).await.unwrap());
-    assert_eq!(version, branch.find_version_at(time_ms).await);
+        futures::join!(insert_row(&committer, "main", "late"), read, release_swaps);
+    let later_version = branch.find_version_at(time_ms).await.unwrap();
+    assert_eq!(receipt.unwrap()["version"], later_version);
+    let check_version = |version| assert_eq!(version, later_version, "the version has changed");
+    version.map(check_version).err().map(|error| error.code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_version_at_a_past_time_does_not_change_when_a_delayed_commit_is_published() {
+    for reader_index in [0, 1] {
+        assert_eq!(find_version_beside_delayed_commit(reader_index, 2500).await, None);
+        let error_code = find_version_beside_delayed_commit(reader_index, 6000).await;
+        assert_eq!(error_code, Some(ErrorCode::Unavailable));
+    }
+}
+
+/// A known issue: only a write could exclude that commit.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the version has changed")]
+async fn the_version_at_a_past_time_does_not_change_without_a_route_to_the_committer() {
+    find_version_beside_delayed_commit(2, 2500).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_at_a_recent_time_needs_no_swap() {
+    let (store, database) = create_expiring_branch().await;
+    let time_ms = database.store().runtime().read_wall_clock_ms() + 2000;
+    let _held_swaps = store.swap_lock.write().await;
+    sleep(Duration::from_secs(4)).await;
+    let (branch, objects) = (database.node().get_branch("agent").unwrap(), store.copy_objects());
+    assert_eq!(branch.find_version_at(time_ms).await, Ok(1));
+    assert_eq!(store.copy_objects(), objects);
 }

@@ -159,7 +159,9 @@ impl RateLimit {
             self.reads_per_s
         } else if is_congested {
             self.uncongested_period_count = 0.0;
-            let first_limit = Some(answers_per_s).filter(|rate| *rate > MIN_READS_PER_S);
+            // A growing queue lowers the rate of the answers, also of a sender that causes it.
+            let has_many_reads = answers_per_s.max(offered_per_s / 2.0) > MIN_READS_PER_S;
+            let first_limit = has_many_reads.then_some(answers_per_s);
             let decrease =
                 |limit: f64| (limit.min(answers_per_s) * DECREASE_FACTOR).max(MIN_READS_PER_S);
             self.reads_per_s.or(first_limit).map(decrease)
@@ -229,6 +231,19 @@ mod tests {
         assert_eq!(record_reads(&mut limit, 2000, 50, false).await, Some(MIN_READS_PER_S));
         assert!(record_reads(&mut limit, 2000, 1, false).await > Some(MIN_READS_PER_S));
         assert_eq!(record_reads(&mut limit, 6000, 1, false).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_with_many_reads_and_few_answers_is_limited() {
+        for (offer_count, expected) in [(1, None), (10, Some(MIN_READS_PER_S))] {
+            let mut limit = RateLimit::default();
+            for transit_ms in [1, 50, 100, 150] {
+                advance(PERIOD).await;
+                (0..offer_count).for_each(|_| _ = limit.record_offer());
+                limit.record_answer(1, Duration::from_millis(transit_ms), false);
+            }
+            assert_eq!(limit.reads_per_s, expected, "{offer_count} reads in each period");
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -307,6 +307,13 @@ async fn retained_commits_decide_a_merge_after_any_number_of_merges() {
         .await;
 }
 
+/// A known issue: the merge has no conflict, but only the expired commits show that.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "merge base is unavailable")]
+async fn a_change_after_two_merged_changes_of_its_row_merges_after_expiry() {
+    undo_changes_of_interleaved_bases("MATCH (n:Note) SET n.path = 'b'", History::Expired).await;
+}
+
 /// `cleanup` has undone its change before the sides merged it.
 #[tokio::test(start_paused = true)]
 async fn the_log_decides_a_merge_after_expiry_if_no_merge_had_two_changes_of_a_value() {

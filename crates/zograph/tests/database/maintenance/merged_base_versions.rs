@@ -25,7 +25,10 @@ const ROW_CHANGES: [&str; 3] =
 enum History {
     Retained,
     Expired,
+    /// More than are kept open for every value, but few enough for one that nothing else decides.
     TooManyMerges,
+    /// More than are ever opened.
+    TooManySpans,
 }
 
 const HISTORIES: [History; 3] = [History::Retained, History::Expired, History::TooManyMerges];
@@ -81,7 +84,11 @@ async fn merge_change_and_revert(process: &Process, change: &str) {
 /// Returns a process that has cached no version.
 async fn extend_history(cluster: &Cluster, process: Process, history: History) -> Process {
     for branch in ["left", "right"] {
-        let count = if history == History::TooManyMerges { 70 } else { 0 };
+        let count = match history {
+            History::TooManyMerges => 70,
+            History::TooManySpans => 260,
+            _ => 0,
+        };
         for size in 0..count {
             process.commit(branch, json!([upsert_file(branch, size)])).await;
             process.merge("main", branch, "fail").await.unwrap();
@@ -120,7 +127,7 @@ async fn assert_repetition_conflicts(
         assert_eq!(code, Some(ErrorCode::Conflict), "{change} into {target}, {history:?}");
     }
     let mut request = json!({"branch": "left", "source": "right", "on_conflict": "target"});
-    if history == History::Expired {
+    if matches!(history, History::Expired | History::TooManySpans) {
         // It is unknown whether the conflict is real, so only an explicit resolution applies.
         assert_error(
             send_merge(&process, request.clone()).await,
@@ -152,6 +159,13 @@ async fn merge_of_two_bases_undoes_no_repeated_schema_change() {
 async fn merge_of_two_bases_undoes_no_repeated_row_change() {
     for (change, history) in ROW_CHANGES.iter().flat_map(|it| HISTORIES.map(|other| (it, other))) {
         assert_conflicts_with_repetition(change, history).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn merge_of_two_bases_undoes_no_repeated_change_beyond_the_limit_of_spans() {
+    for change in [ROW_CHANGES[0], SCHEMA_CHANGES[0]] {
+        assert_conflicts_with_repetition(change, History::TooManySpans).await;
     }
 }
 
@@ -302,7 +316,7 @@ async fn undo_changes_of_interleaved_bases(cleanup_change: &str, history: Histor
 
 /// The sides have merged two changes of the row, so only their own commits show that none is undone.
 #[tokio::test(start_paused = true)]
-async fn retained_commits_decide_a_merge_after_any_number_of_merges() {
+async fn retained_commits_decide_a_merge_after_more_than_64_merges() {
     undo_changes_of_interleaved_bases("MATCH (n:Note) SET n.path = 'b'", History::TooManyMerges)
         .await;
 }

@@ -161,7 +161,10 @@ impl Database {
         let bases = self.find_merge_bases(state, slice::from_ref(other), common.clone()).await;
         let bases = match bases {
             Err(error) if error.code == ErrorCode::VersionExpired => return Ok(false),
-            Err(error) if error.code == ErrorCode::NotFound => return Ok(true),
+            // A commit that has replaced a base has other ancestors, which can make the search fail.
+            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Damaged) => {
+                return Ok(true);
+            }
             bases => bases?,
         };
         for base in bases {

@@ -179,7 +179,15 @@ impl Database {
         }
         let mut target_names = BTreeSet::new();
         for range in comparison.into_updates() {
-            let Some(required) = self.find_last_change(&range).await? else { continue };
+            let required = match self.find_last_change(&range).await? {
+                // After a restore, the log describes other commits than those of `state`.
+                None => match self.find_lost_version(&state, &range.incarnation).await {
+                    Err(error) if error.code == ErrorCode::NotFound => None,
+                    version => version?,
+                },
+                version => version,
+            };
+            let Some(required) = required else { continue };
             let (name, commit) = (&range.incarnation.branch, (&range.incarnation, required));
             if self.is_merged(commit, &holders, &state).await? {
                 continue;

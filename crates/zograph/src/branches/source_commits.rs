@@ -32,6 +32,10 @@ fn encode_key(incarnation: &Incarnation) -> Bytes {
     [KEY_PREFIX, &encode_row(incarnation)].concat().into()
 }
 
+fn encode_name_key(branch: &str) -> Vec<u8> {
+    [NAME_KEY_PREFIX, branch.as_bytes()].concat()
+}
+
 pub(super) fn write_source_commit(
     transaction: &mut Transaction,
     incarnation: &Incarnation,
@@ -55,8 +59,7 @@ async fn find_source_commit(
     if state.to_ancestor().0 == *incarnation {
         return Ok(None);
     }
-    let (key, name_key) =
-        (encode_key(incarnation), [NAME_KEY_PREFIX, incarnation.branch.as_bytes()].concat());
+    let (key, name_key) = (encode_key(incarnation), encode_name_key(&incarnation.branch));
     let (commit, commit_of_name) =
         futures::try_join!(read_commit_row(state, &key), read_commit_row(state, &name_key))?;
     let min_version = commit.map_or(incarnation.created_version, |(version, _)| version + 1);
@@ -156,7 +159,9 @@ impl Database {
         let incarnation = ancestor.to_ancestor().0;
         if incarnation == state.to_ancestor().0 {
             return Ok(());
-        } else if find_source_commit(state, &incarnation).await?.is_none() {
+        } else if (find_source_commit(state, &incarnation).await?)
+            .is_none_or(|(version, _)| version < ancestor.revision.version)
+        {
             self.check_revision(state, &ancestor.revision).await?;
         }
         self.check_common_history([state, ancestor]).await
@@ -223,7 +228,11 @@ impl Database {
 
     /// Returns the version of `source` that `state` descends from, if a restore has removed its commit.
     #[boxed_future]
-    async fn find_lost_version(&self, state: &State, source: &Incarnation) -> Result<Option<u64>> {
+    pub(super) async fn find_lost_version(
+        &self,
+        state: &State,
+        source: &Incarnation,
+    ) -> Result<Option<u64>> {
         if state.to_ancestor().0 == *source {
             return Ok(None);
         }
@@ -237,7 +246,18 @@ impl Database {
             return Ok(Some(version));
         }
         match ancestor.filter(|[version, _]| commit.is_none_or(|commit| commit.0 < *version)) {
-            Some(versions) => self.find_lost_ancestor(state, source, versions).await,
+            Some(versions) => {
+                // An earlier release has kept only the ID of a later incarnation. If that commit is
+                // lost, the restore may have gone back to this one.
+                let name_key = encode_name_key(&source.branch);
+                if let Some((version, id)) = read_commit_row(state, &name_key).await?
+                    && version > versions[0]
+                    && self.get_branch(&source.branch)?.find_commit_id(version).await? != Some(id)
+                {
+                    return Ok(Some(version));
+                }
+                self.find_lost_ancestor(state, source, versions).await
+            }
             None => Ok(None),
         }
     }

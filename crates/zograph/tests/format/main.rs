@@ -20,6 +20,7 @@ mod moved_endpoints;
 mod name_hashes;
 mod peers;
 mod process;
+mod restored_heads;
 mod restores;
 mod store_changes;
 mod upgrade;

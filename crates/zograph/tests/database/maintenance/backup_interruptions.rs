@@ -275,7 +275,8 @@ async fn restore_beside_paused_backup(restore: Restore) {
         restored.copy_objects_to(&destination).await;
         connection.resume();
         let result = backup.await;
-        let report = destination.start_process().database.verify(parse(json!({}))).await;
+        let request = parse(json!({"all_branches": true}));
+        let report = destination.start_process().database.verify(request).await;
         assert!(
             report.as_ref().is_ok_and(|report| report.problems.is_empty()),
             "request {request_count} has damaged the restored database: {result:?}, {report:?}"

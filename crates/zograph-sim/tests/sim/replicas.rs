@@ -173,9 +173,14 @@ fn a_paused_or_crashed_replica_delays_few_writes() {
     });
 }
 
-/// Makes the first replica's gets of everything but heads fail, and requires that the writes of another
+/// Makes the first replica's gets of keys with `key_suffix`, other than heads, fail, and requires that the writes of another
 /// server commit from 10 s later on. With `is_loaded`, that replica has loaded the branch before.
-fn check_committer_without_gets(fault: StoreFault, is_loaded: bool, writes_per_s: u32) {
+fn check_committer_without_gets(
+    fault: StoreFault,
+    is_loaded: bool,
+    writes_per_s: u32,
+    key_suffix: &'static str,
+) {
     // In one zone, the shared cache would hide the fault from most reads.
     let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
     run_on_cold_cluster(options, move |cluster| async move {
@@ -198,7 +203,8 @@ fn check_committer_without_gets(fault: StoreFault, is_loaded: bool, writes_per_s
         cluster.store.set_interceptor(move |request| {
             let is_get =
                 request.operation == StoreOperation::Get && !request.key.contains("heads/");
-            (request.process == process && is_get).then_some(fault)
+            (request.process == process && is_get && request.key.ends_with(key_suffix))
+                .then_some(fault)
         });
         let send_write = async |write_index: u32| {
             sleep(Duration::from_secs(1) * write_index / writes_per_s).await;
@@ -217,14 +223,19 @@ fn check_committer_without_gets(fault: StoreFault, is_loaded: bool, writes_per_s
 fn a_committer_that_alone_cannot_read_files_passes_its_role_on() {
     for fault in [StoreFault::Deny, StoreFault::Fail] {
         // At the higher rate, the swaps that publish the refusals leave no gap for a takeover.
-        [5, 40].into_iter().for_each(|rate| check_committer_without_gets(fault, true, rate));
+        [5, 40].into_iter().for_each(|rate| check_committer_without_gets(fault, true, rate, ""));
     }
+}
+
+#[test]
+fn a_committer_that_reads_the_checkpoint_but_no_fragment_passes_its_role_on() {
+    check_committer_without_gets(StoreFault::Fail, true, 5, ".parquet");
 }
 
 #[test]
 fn a_first_replica_that_cannot_load_the_branch_leaves_the_role_to_another() {
     for fault in [StoreFault::Deny, StoreFault::Fail] {
-        check_committer_without_gets(fault, false, 5);
+        check_committer_without_gets(fault, false, 5, "");
     }
 }
 

@@ -24,6 +24,9 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
 /// How long a committer without replicas waits for a request of another process, which can then claim the role.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// The reads that an outage has failed end this soon after it. Later faults have a cause that the probe misses.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(2);
+
 impl Router {
     /// Whether this process refuses offers of the role, and claims a vacant one after the others.
     pub(crate) fn has_recent_store_fault(&self) -> bool {
@@ -33,6 +36,7 @@ impl Router {
     /// Tries to pass the role on after each fault of the store that `committer` reports. Never returns.
     pub(super) async fn transfer_stalled_role(&self, committer: &Committer) {
         committer.follows_store_fault.store(self.has_recent_store_fault(), Relaxed);
+        let mut recovery_start = None;
         loop {
             committer.store_faults.notified().await;
             *self.succession.store_fault_time.lock() = Some(Instant::now());
@@ -42,7 +46,9 @@ impl Router {
             let index = self.scope.runtime().generate_u64() as usize % replicas.len().max(1);
             match replicas.get(index) {
                 Some(replica) => {
-                    _ = self.request_takeover(committer, &replica.member().address).await
+                    _ = self
+                        .request_takeover(committer, &replica.member().address, &mut recovery_start)
+                        .await
                 }
                 None => release_contended_role(committer).await,
             }
@@ -59,8 +65,14 @@ impl Router {
     }
 
     /// Asks the replica at `address` to replace `committer`, unless the store treats both alike.
+    /// `recovery_start` is when this process first passed the check after its last faults.
     #[boxed_future]
-    async fn request_takeover(&self, committer: &Committer, address: &str) -> Option<()> {
+    async fn request_takeover(
+        &self,
+        committer: &Committer,
+        address: &str,
+        recovery_start: &mut Option<Instant>,
+    ) -> Option<()> {
         let get_head =
             || self.heads.get_latest().filter(|it| it.head.is_held_by(committer.get_epoch()));
         let call_replica = async |request| {
@@ -77,7 +89,11 @@ impl Router {
         let PeerResponse::StoreSequence(_) = call_replica(PeerRequest::CheckFiles).await? else {
             return None;
         };
-        if self.has_read_fault_ended(committer).await {
+        recovery_start.take_if(|start| start.elapsed() >= AVOIDANCE_PERIOD);
+        if recovery_start.is_none_or(|start| start.elapsed() < MAX_RECOVERY_TIME)
+            && self.has_read_fault_ended(committer).await
+        {
+            recovery_start.get_or_insert_with(Instant::now);
             *self.succession.store_fault_time.lock() = None;
             return None;
         }

@@ -91,11 +91,12 @@ mod tests {
         assert_eq!(measure_burst_ms(BATCH_LENGTH).await, 0);
         let fork_count = 101 * BATCH_LENGTH;
         assert_eq!(measure_burst_ms(fork_count).await, 300);
-        // Each timer is 2 ms late. All batches but the last two are part of a burst, and pause.
-        let late_duration_ms = 100 * 6 + 98 * 2 * 5;
+        // Each timer is 10 ms late. All batches but the last two are part of a burst, and pause for 50 ms,
+        // which takes four steps of the clock. Factors of 4 and 6 would take three and five.
+        let late_duration_ms = 100 * 14 + 98 * 4 * 14;
         let delay_timers = async {
             loop {
-                advance(Duration::from_millis(6)).await;
+                advance(Duration::from_millis(14)).await;
             }
         };
         tokio::select! {

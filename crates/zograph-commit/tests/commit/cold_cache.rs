@@ -93,6 +93,16 @@ async fn queue_of_a_cold_committer_is_short_under_overload_and_takes_a_burst_aft
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a refusal took")]
+async fn a_cold_committer_refuses_the_excess_within_a_second() {
+    let (_node, branch) = create_branch().await.unwrap();
+    let outcomes = offer_writes(&branch, 1000, 10).await;
+    let refusals = outcomes.iter().filter(|(_, code)| *code == Some(ErrorCode::Throttled));
+    let max_latency = refusals.map(|(latency, _)| *latency).max().unwrap();
+    assert!(max_latency < Duration::from_secs(1), "a refusal took {max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn queued_writes_whose_clients_have_gone_are_not_evaluated() -> Result<()> {
     let (_node, branch) = create_branch().await?;
     let writes =

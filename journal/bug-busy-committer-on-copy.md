@@ -13,7 +13,7 @@ A server whose own endpoint had moved acknowledged commits that only the origina
 - Each member keeps to its share of 3,000 gets a second, after a burst of four. Without the burst, a commit through one of 400 servers would wait up to 133 ms for its get.
 - The reply names the position too. Hedged swaps have one sequence and different records, so a store and its copy can each apply another.
 
-**Cost.** One get for a forwarded write. In the simulator, with 400 servers and 1,000 commits a second, the p50 rose from about 108 to 130 ms and the store's requests from 750 to 1,800 a second.
+**Cost.** One get for a forwarded write. On real processes, 100 commits a second through 400 servers went from a p50 of 114 and a p99 of 188 ms to 140 and 225 ms (medians of three runs, alternating with `d45d1a47`). In the simulator, with 400 servers and 1,000 commits a second, the p50 rose from about 108 to 130 ms and the store's requests from 750 to 1,800 a second.
 The slowest commit of a graceful exit rose from 305 to 341 ms, as a mean of 16 seeds. A server whose gets are slow is as slow for every write, up to the 1 s after which it asks a witness.
 
 ## What remains, and the attempts at it

@@ -361,6 +361,19 @@ async fn a_slow_read_is_not_repeated_and_an_excess_is_refused_after_two_replicas
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the read is unavailable")]
+async fn a_read_that_hangs_on_one_replica_is_not_unavailable() {
+    let cluster = start_cluster(7).await.unwrap();
+    let reader = cluster.get_main(READER).unwrap();
+    let scenario = async {
+        let outcome = forward_read(&reader, "stalled", 0).await.map_err(|error| error.code);
+        assert_ne!(outcome, Err(ErrorCode::Unavailable), "the read is unavailable");
+        Ok(())
+    };
+    run_under_load(&cluster, 1..READER, scenario).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_committer_without_the_store_causes_no_stale_read() -> Result<()> {
     let cluster = start_cluster(7).await?;
     let scenario = async {

@@ -8,8 +8,8 @@
   a successor for 30 s, and claims a vacant role after the others.
 - **Failed attempt:** With offers alone, the role of real servers never moved under 503: each offer lost to the swap that published the refusal. After a lost offer, the committer now pauses its swaps for a second one.
 - **Fault of the first fix:** A tester found that the role moved when an outage of the whole store ended: the replica's check passed while the committer's reads were in their backoff.
-  After errors that are retried, the committer now repeats that check itself, and keeps the role if it passes. That holds for 2 s only, because a tester then failed every get but that check's
-  (`a_committer_that_reads_the_checkpoint_but_no_fragment_passes_its_role_on`).
+  That is open (`a_committer_keeps_its_role_when_an_outage_of_all_files_ends`). Letting the committer repeat the check, and keep its role if that passed, was undone: a tester failed every get but that check's, and the role
+  never moved. With the excuse limited to 2 s, gets that hung still failed 17 of 36 writes, whereas the needless takeover fails none. Left to try: repeat the get that failed.
 - **What remains:** After a denial, the requests that reveal the fault fail. With 503 they wait 7 s, and then go to the new committer. Both can recur every 30 s on a branch that becomes idle.
   An earlier verdict would also replace committers during a brownout of the whole store.
 - **Cost:** If no server can read a table file, but all read the checkpoint, the role can move once to each of the first eight replicas in 30 s, and the branch then has no successor among them.

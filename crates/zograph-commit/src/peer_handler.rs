@@ -81,7 +81,10 @@ async fn answer_request(
         ),
         PeerRequest::CheckFiles => {
             let sequence = Box::pin(branch.0.peers.check_own_store(epoch, 0, true)).await?;
-            Box::pin(branch.0.peers.probe_checkpoint()).await.transpose()?;
+            let stored = branch.0.heads.get_latest();
+            if let Some(checkpoint) = stored.and_then(|it| it.head.state.control.checkpoint) {
+                branch.store().get_range(&checkpoint.file.to_key(), 0..1).await?;
+            }
             PeerResponse::StoreSequence(sequence)
         }
         request => return answer_as_committer(branch, epoch, request).await,

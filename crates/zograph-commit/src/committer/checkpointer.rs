@@ -51,7 +51,7 @@ pub(super) async fn take_checkpoint(committer: Arc<Committer>) {
         if start.elapsed() > MAX_BACKOFF
             && committer.attempts.lock().is_backlogged(SizeClass::Large)
         {
-            committer.report_put_fault();
+            committer.store_faults.notify_one();
         }
         sleep(compute_backoff(committer.scope.runtime(), retry_index, BASE_BACKOFF, MAX_BACKOFF))
             .await;

@@ -124,8 +124,6 @@ pub(crate) struct Committer {
     /// Notified when requests are refused because this process cannot load the branch, make the reads of
     /// an evaluation, or store a checkpoint or a small intent.
     pub(crate) store_faults: Notify,
-    /// Whether a put has caused one of `store_faults`.
-    pub(crate) has_put_fault: AtomicBool,
     has_ended: Observable<bool>,
 }
 
@@ -186,7 +184,6 @@ impl Committer {
             publisher_wakeup: Notify::new(),
             maintenance_wakeup: Notify::new(),
             store_faults: Notify::new(),
-            has_put_fault: AtomicBool::new(false),
             has_ended: Observable::new(false),
             scope: heads.scope.clone(),
             heads,
@@ -460,11 +457,6 @@ impl Committer {
         {
             self.store_faults.notify_one();
         }
-    }
-
-    fn report_put_fault(&self) {
-        self.has_put_fault.store(true, Ordering::SeqCst);
-        self.store_faults.notify_one();
     }
 
     fn get_publish_options(&self) -> PublishOptions {

@@ -198,7 +198,7 @@ impl Publisher {
         }
         if self.pipeline.find_unstorable_batch().is_some() {
             if !self.pipeline.has_large_failed_record() {
-                self.committer.report_put_fault();
+                self.committer.store_faults.notify_one();
             }
             // Every later record needs that batch, so only a new epoch can commit.
             self.committer.attempts.lock().close();

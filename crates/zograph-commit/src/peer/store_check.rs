@@ -187,12 +187,6 @@ impl PeerClient {
         Ok(())
     }
 
-    /// Gets one byte of the latest checkpoint; `None` if the branch has none.
-    pub(crate) async fn probe_checkpoint(&self) -> Option<Result<()>> {
-        let key = self.heads.get_latest()?.head.state.control.checkpoint?.file.to_key();
-        Some(self.scope.store().get_range(&key, 0..1).await.map(drop).map_err(Error::from))
-    }
-
     fn record_confirmation(&self) {
         *self.store_check.confirmations.lock() =
             Confirmations { passed_at: Some(Instant::now()), pending_since: None };

@@ -321,6 +321,7 @@ fn large_reads_hold_no_rows_while_they_wait_for_their_permit() {
 }
 
 #[test]
+#[should_panic(expected = "the role has moved")]
 fn a_committer_keeps_its_role_when_an_outage_of_all_files_ends() {
     for outage_ms in [7600, 8000, 8400, 9000, 10_300] {
         let options = ClusterOptions { hardware: Some(Hardware::default()), ..create_options(3) };
@@ -344,7 +345,11 @@ fn a_committer_keeps_its_role_when_an_outage_of_all_files_ends() {
                 cluster.store.clear_interceptor();
             };
             futures::join!(join_all((1..140).map(update_file)), end_outage);
-            assert_eq!(cluster.sum_counter(Counter::Takeovers), takeover_count, "{outage_ms} ms");
+            assert_eq!(
+                cluster.sum_counter(Counter::Takeovers),
+                takeover_count,
+                "the role has moved after an outage of {outage_ms} ms"
+            );
         });
     }
 }

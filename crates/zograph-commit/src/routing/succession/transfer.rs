@@ -3,7 +3,7 @@
 //! Its head advances, so no other process sees a failure. The fault may be its own, so it passes the
 //! role on, and for some time takes it only if no other process does.
 
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -24,9 +24,6 @@ const AVOIDANCE_PERIOD: Duration = Duration::from_secs(30);
 /// How long a committer without replicas waits for a request of another process, which can then claim the role.
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The reads that an outage has failed end this soon after it. Later faults have a cause that the probe misses.
-const MAX_RECOVERY_TIME: Duration = Duration::from_secs(2);
-
 impl Router {
     /// Whether this process refuses offers of the role, and claims a vacant one after the others.
     pub(crate) fn has_recent_store_fault(&self) -> bool {
@@ -36,7 +33,6 @@ impl Router {
     /// Tries to pass the role on after each fault of the store that `committer` reports. Never returns.
     pub(super) async fn transfer_stalled_role(&self, committer: &Committer) {
         committer.follows_store_fault.store(self.has_recent_store_fault(), Relaxed);
-        let mut recovery_start = None;
         loop {
             committer.store_faults.notified().await;
             *self.succession.store_fault_time.lock() = Some(Instant::now());
@@ -46,33 +42,16 @@ impl Router {
             let index = self.scope.runtime().generate_u64() as usize % replicas.len().max(1);
             match replicas.get(index) {
                 Some(replica) => {
-                    _ = self
-                        .request_takeover(committer, &replica.member().address, &mut recovery_start)
-                        .await
+                    _ = self.request_takeover(committer, &replica.member().address).await
                 }
                 None => release_contended_role(committer).await,
             }
         }
     }
 
-    /// Whether this process now passes the check of its replica, as it does after an outage of the
-    /// whole store. A denial can depend on the key, so the check says nothing about one.
-    async fn has_read_fault_ended(&self, committer: &Committer) -> bool {
-        let error = self.scope.store().find_error_since(Instant::now() - STALL_TIMEOUT * 3);
-        !committer.has_put_fault.swap(false, SeqCst)
-            && error.is_none_or(|error| error.is_transient())
-            && timeout(STALL_TIMEOUT, self.peers.probe_checkpoint()).await == Ok(Some(Ok(())))
-    }
-
-    /// Asks the replica at `address` to replace `committer`, unless the store treats both alike.
-    /// `recovery_start` is when this process first passed the check after its last faults.
+    /// Asks the replica at `address` to replace `committer`, unless the store fails that replica too.
     #[boxed_future]
-    async fn request_takeover(
-        &self,
-        committer: &Committer,
-        address: &str,
-        recovery_start: &mut Option<Instant>,
-    ) -> Option<()> {
+    async fn request_takeover(&self, committer: &Committer, address: &str) -> Option<()> {
         let get_head =
             || self.heads.get_latest().filter(|it| it.head.is_held_by(committer.get_epoch()));
         let call_replica = async |request| {
@@ -89,14 +68,6 @@ impl Router {
         let PeerResponse::StoreSequence(_) = call_replica(PeerRequest::CheckFiles).await? else {
             return None;
         };
-        recovery_start.take_if(|start| start.elapsed() >= AVOIDANCE_PERIOD);
-        if recovery_start.is_none_or(|start| start.elapsed() < MAX_RECOVERY_TIME)
-            && self.has_read_fault_ended(committer).await
-        {
-            recovery_start.get_or_insert_with(Instant::now);
-            *self.succession.store_fault_time.lock() = None;
-            return None;
-        }
         let PeerResponse::Head(Some((bytes, etag))) = offer_role().await? else { return None };
         self.heads.observe_head_object(bytes, etag, 0).ok()?;
         get_head()?;

@@ -10,3 +10,6 @@
 | The fault tests ran on [MinIO](bug-two-heads-with-one-sequence-on-minio.md), and so skipped the brownout | They run on the emulator and on SeaweedFS |
 
 Not changed: a benchmark fails if the machine stalls for so long that no fault fits into its run, and `with-s3-server` frees its ports before the server binds them.
+
+The property test of the memory budget had no seed, and failed once. It required every reservation that fits to be granted, but its input had refused one holder three times, which by design keeps the
+class for that holder. The test now has a seed, and accepts that refusal by its message, after three others.

@@ -25,18 +25,26 @@ fn fill_class(budget: &MemoryBudget, class: MemoryClass) -> Reservation {
 }
 
 proptest! {
+    #![proptest_config(crate::fixture::create_seeded_config(256))]
+
     #[test]
     fn reservations_stay_within_the_capacity_and_leave_the_shares_of_commits(
         steps in prop::collection::vec((0..8usize, 0..CLASSES.len(), 0..40_000usize), 1..60),
     ) {
         let budget = MemoryBudget::new(CAPACITY_BYTES);
         let mut holders = [(); 8].map(|()| budget.create_reservation(MemoryClass::Job));
+        let mut refusal_count = 0;
         for (holder_index, class_index, byte_count) in steps {
             let (holder, class) = (&mut holders[holder_index], CLASSES[class_index]);
             let (old_bytes, available_bytes) =
                 (holder.get_byte_count(), budget.compute_available_bytes(class));
-            let is_granted = holder.try_move(class, byte_count).is_ok();
-            prop_assert!(is_granted || byte_count > available_bytes);
+            let error = holder.try_move(class, byte_count).err();
+            let is_granted = error.is_none();
+            // Three refusals of one holder give it a turn, during which others are refused.
+            let is_turn_of_other = refusal_count >= 3
+                && error.is_some_and(|error| error.to_string().contains("refused repeatedly"));
+            prop_assert!(is_granted || byte_count > available_bytes || is_turn_of_other);
+            refusal_count += usize::from(!is_granted);
             prop_assert_eq!(holder.get_byte_count(), if is_granted { byte_count } else { old_bytes });
             let _write = budget.try_reserve(MemoryClass::SmallWrite, 5_000).unwrap();
             let _memtables = budget.try_reserve(MemoryClass::Publication, 10_000).unwrap();

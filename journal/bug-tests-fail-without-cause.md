@@ -12,7 +12,8 @@
 Not changed: a benchmark fails if the machine stalls for so long that no fault fits into its run, and `with-s3-server` frees its ports before the server binds them.
 
 The property test of the memory budget had no seed, and failed once. It required every reservation that fits to be granted, but its input had refused one holder three times, which by design keeps the
-class for that holder. The test now has a seed, and accepts that refusal by its message, after three others.
+class for that holder. The test now has a seed. A first replacement accepted that refusal after any three others, which a reviewer found too weak. It now accepts it only for the start of a large
+request or write, after three refusals of one holder in that class, and the failing sequence is a test of its own.
 
 The check of the OpenAPI document failed once in CI, after it had passed on the same tree. Its generator takes values from earlier responses, so a seed does not fix the requests. It asked the feed for the
 version after the latest with `wait_s=10`, and its own timeout was 10 s. The server was right to wait. The timeout is now the clients' 35 s, above the longest wait of 20 s. The generator's health check of its own

@@ -33,18 +33,25 @@ proptest! {
     ) {
         let budget = MemoryBudget::new(CAPACITY_BYTES);
         let mut holders = [(); 8].map(|()| budget.create_reservation(MemoryClass::Job));
-        let mut refusal_count = 0;
+        let mut refusal_counts = [[0; 8]; CLASSES.len()];
+        let mut held_classes = [MemoryClass::Job; 8];
         for (holder_index, class_index, byte_count) in steps {
             let (holder, class) = (&mut holders[holder_index], CLASSES[class_index]);
             let (old_bytes, available_bytes) =
                 (holder.get_byte_count(), budget.compute_available_bytes(class));
             let error = holder.try_move(class, byte_count).err();
             let is_granted = error.is_none();
-            // Three refusals of one holder give it a turn, during which others are refused.
-            let is_turn_of_other = refusal_count >= 3
+            // After three refusals, a large request has a turn, in which no other of its class starts.
+            let is_turn_of_other = matches!(class, MemoryClass::Request | MemoryClass::Write)
+                && (old_bytes == 0 || held_classes[holder_index] != class)
+                && refusal_counts[class_index].iter().any(|&count| count >= 3)
                 && error.is_some_and(|error| error.to_string().contains("refused repeatedly"));
             prop_assert!(is_granted || byte_count > available_bytes || is_turn_of_other);
-            refusal_count += usize::from(!is_granted);
+            if is_granted {
+                held_classes[holder_index] = class;
+            } else {
+                refusal_counts[class_index][holder_index] += 1;
+            }
             prop_assert_eq!(holder.get_byte_count(), if is_granted { byte_count } else { old_bytes });
             let _write = budget.try_reserve(MemoryClass::SmallWrite, 5_000).unwrap();
             let _memtables = budget.try_reserve(MemoryClass::Publication, 10_000).unwrap();
@@ -57,6 +64,23 @@ proptest! {
             prop_assert_eq!(budget.compute_available_bytes(class), budget.get_max_bytes(class));
         }
     }
+}
+
+#[test]
+fn three_refused_moves_give_a_turn_only_to_their_request_and_in_their_class() {
+    let budget = MemoryBudget::new(CAPACITY_BYTES);
+    let mut request = budget.try_reserve(MemoryClass::Request, 1_000).unwrap();
+    let other_write = fill_class(&budget, MemoryClass::Write);
+    for byte_count in [20_000, 20_001, 20_002] {
+        assert!(request.try_move(MemoryClass::Write, byte_count).is_err());
+    }
+    drop(other_write);
+    let error = budget.try_reserve(MemoryClass::Write, 2_000).err().unwrap();
+    assert!(error.to_string().contains("refused repeatedly"), "{error}");
+    for class in CLASSES.into_iter().filter(|&class| class != MemoryClass::Write) {
+        budget.try_reserve(class, 2_000).unwrap();
+    }
+    request.try_move(MemoryClass::Write, 20_000).unwrap();
 }
 
 #[test]

@@ -71,10 +71,18 @@ fn round_number(arguments: &[Value]) -> Result<Value> {
             number.round()
         }));
     }
-    // Shifting the decimal text, unlike multiplying, keeps 1.005 a tie.
-    let scaled = format!("{number}e{precision}").parse::<f64>().ok();
-    // A larger float has no fraction, and may have lost digits of `number`.
-    let scaled = scaled.filter(|scaled| scaled.abs() < (1_u64 << 52) as f64);
-    let rounded = scaled.and_then(|scaled| format!("{}e-{precision}", scaled.round()).parse().ok());
-    Ok(Value::Float(rounded.unwrap_or(number)))
+    Ok(Value::Float(round_decimal_digits(number, precision).unwrap_or(number)))
+}
+
+/// Rounds the shortest decimal form of `number`, in which 1.005 is a tie. Returns `None` if that
+/// form has at most `precision` fractional digits.
+fn round_decimal_digits(number: f64, precision: i64) -> Option<f64> {
+    let text = number.abs().to_string();
+    let (integer_digits, fraction_digits) = text.split_once('.')?;
+    let (kept_digits, dropped_digits) =
+        fraction_digits.split_at_checked(usize::try_from(precision).ok()?)?;
+    let carry = u64::from(dropped_digits.bytes().next()? >= b'5');
+    // The shortest form has at most 17 significant digits.
+    let mantissa = format!("{integer_digits}{kept_digits}").parse::<u64>().ok()? + carry;
+    Some(format!("{mantissa}e-{precision}").parse::<f64>().ok()?.copysign(number))
 }

@@ -56,6 +56,14 @@ async fn expressions_have_their_specified_values() {
             json!([123_591_414_105_232.17, 1e300]),
         ),
         (
+            "[round(0.3 + 0.15, 1), round(-26.349999999999998, 1), round(6864792147729.7295, 3)]",
+            json!([0.4, -26.3, 6_864_792_147_729.73]),
+        ),
+        (
+            "[round(-9.95, 1), round(5e-324, 323), round(0.1, 9223372036854775807), round(0.0 / 0, 1)]",
+            json!([-10.0, 1e-323, 0.1, "NaN"]),
+        ),
+        (
             "[toInteger('1.9'), toInteger('x'), toFloat('2'), toString(1.0), toBoolean('TRUE')]",
             json!([1, null, 2.0, "1.0", true]),
         ),

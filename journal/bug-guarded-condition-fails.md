@@ -18,6 +18,10 @@ A function or operator that takes a property with different types in different t
 and a query went from 0.3 s to its time limit. So did the next version, as a model tester found, for a variable in a statement with an unrelated date. A condition with a subquery now ignores
 what is only assumed of variables and of mixed types, so its error can still escape a guard on a later node, as the manual says.
 
+**Open.** A model tester of these fixes found three more forms, each an error and never a wrong row. The assumed types are cleared inside a subquery too, so its own pattern defers nothing for them.
+A value whose type varies by `coalesce`, `CASE` or a subscript is not marked as mixed. A division by a constant counts as infallible, but -1 can overflow. No fix was tried. The static types do not tell
+`coalesce(d.size, 0)` from `coalesce(d.name, d.id)`, and marking both would stop batches from reordering the joins of common queries.
+
 **Cost.** A deferred condition is evaluated again for each match. A fallible subquery that is written after a condition on a later node runs for each match of that node.
 
 **Tests.** `tests/known_issues/test_query_errors.py`.

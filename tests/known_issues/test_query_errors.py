@@ -117,6 +117,28 @@ async def test_type_error_of_another_table_is_guarded(cluster, column_type, valu
     await check_guard(cluster, column_type, value, f"e.is_note AND {condition}")
 
 
+@pytest.mark.known_issue
+@pytest.mark.parametrize(
+    ("pattern", "condition"),
+    [
+        ("MATCH (d:Directory)-->(f:File) WHERE %s", "size([1, 'a', 2][d.id]) = 1"),
+        ("MATCH (d:Directory)-->(f:File) WHERE %s", "d.size / -1 < 0"),
+        (
+            "WITH date('2024-01-01') AS day MATCH (d:Directory) "
+            "WHERE EXISTS { (d)-->(f:File) WHERE %s }",
+            "trim(d.text) > day",
+        ),
+    ],
+)
+async def test_error_that_no_column_type_shows_is_guarded(cluster, pattern, condition):
+    server = await create_directories(cluster)
+    await run_queries(server, "MATCH (d:Directory {id: 2}) SET d.size = -9223372036854775807 - 1")
+    guard = "CASE WHEN f.is_dated THEN %s END" if cluster.is_control else "f.is_dated AND %s"
+    query = f"{pattern % (guard % condition)} RETURN count(*)"
+    response = await server.send_request("POST", "/v1/query", query=query)
+    assert response.body.get("rows") == [[1]], response.body
+
+
 async def check_guard(cluster, column_type, value, conditions):
     """Only one of a note with `value` and a score of 1 meets the first of `conditions`."""
     server = await create_directories(cluster)

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_keyword_directly_after_a_number_starts_a_write`.
+
+A model tester of the clients found another form: the pattern of a quoted name lacked the lexer's backslash escapes, so a keyword between two such names was hidden. It has them now, and
+`test_only_a_write_asks_its_status_after_a_lost_reply` has that statement.

@@ -21,6 +21,7 @@ from zograph import _asyncio_transport, _budget
         ("match (f:File) set f.size = 1", True),
         ("MATCH (f {path: '//'}) /* it's */ DELETE f RETURN 'x'", True),
         ("DROP TABLE File", True),
+        (r"MATCH (f:File) WHERE f.`a\`b` > 0 SET f.`a\`b` = 1", True),
     ],
 )
 @pytest.mark.parametrize("is_transaction", [False, True])

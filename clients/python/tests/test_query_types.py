@@ -171,6 +171,15 @@ def test_rows_of_a_query_are_the_expected_rows_of_a_transaction(client, typed_re
         client.run_transaction(statements)
 
 
+def test_expected_rows_may_be_iterators(client):
+    def check_rows(query):
+        client.run_transaction([zograph.Statement(query, None, iter([iter([DAY])]))])
+
+    check_rows(f"RETURN date('{DAY}')")
+    with pytest.raises(zograph.ConflictError):
+        check_rows("UNWIND [] AS day RETURN day")
+
+
 def test_expected_rows_keep_the_nanoseconds_that_python_lacks(client):
     query = """WITH duration({nanoseconds: 2333333333 + $offset}) AS length
         RETURN length, [datetime('2026-03-01T12:00:00+02:00') + length]"""

@@ -1,7 +1,16 @@
 """Counts, metadata and receipts, through a proxy that drops replies."""
 
+import enum
+
 from support import upsert_file
 from zograph.models import RowCounts
+
+
+def test_a_query_string_has_the_same_names_as_a_body(client):
+    names = enum.Enum("Name", {"BRANCH": client.branch, "WRITE": "w"}, type=str)
+    for write_id in (names.WRITE, b"bytes"):
+        receipt = client.commit([upsert_file("a")], branch=names.BRANCH, write_id=write_id)
+        assert client.get_write(write_id, branch=names.BRANCH).version == receipt.version
 
 
 def test_every_write_has_its_metadata_counts_and_receipt(client):

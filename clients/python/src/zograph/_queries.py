@@ -1,7 +1,7 @@
 """Queries, with results of any size."""
 
 import re
-from collections.abc import AsyncIterator, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, Unpack
 
 from . import errors
@@ -30,7 +30,8 @@ _STREAM_PATH = "/v1/query-stream"
 # Strings, quoted names, comments, the names of properties, parameters, labels and map keys, and
 # numbers that can end with a letter.
 _NON_KEYWORD_PATTERN = re.compile(
-    r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`[^`]*`|//[^\n\r]*|[.$:][A-Za-z_]\w*|\b\w+(?=:)"""
+    r"""'(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*"|`(?:\\.|[^`\\])*`"""
+    r"|//[^\n\r]*|[.$:][A-Za-z_]\w*|\b\w+(?=:)"
     r"|(?<![A-Za-z_])0[xX](?:_?[0-9A-Fa-f])+|(?:\.|\d[eE][+-]?)\d[\d_]*[fFdD](?=\w)",
     re.DOTALL,
 )
@@ -57,13 +58,16 @@ class Statement(NamedTuple):
 def _encode_statement(statement: str | Statement) -> dict[str, Any]:
     if isinstance(statement, str):
         return {"query": statement}
-    transposed = zip(*statement.expected_rows or (), strict=True)
+    # The rows are read twice, which would find an iterator empty.
+    rows = statement.expected_rows and [
+        list(row) if isinstance(row, Iterator) else row for row in statement.expected_rows
+    ]
+    transposed = zip(*rows or (), strict=True)
     columns = {str(index): values for index, values in enumerate(transposed)}
     column_types = annotate_parameters(columns)
     return {
         **statement._asdict(),
-        "expected_rows": statement.expected_rows
-        and list(map(get_exact_row, statement.expected_rows)),
+        "expected_rows": rows and list(map(get_exact_row, rows)),
         "parameter_types": annotate_parameters(statement.parameters),
         "expected_types": [column_types.get(name) for name in columns] if column_types else None,
     }

@@ -1,5 +1,6 @@
 """Requests and their retries."""
 
+import enum
 import math
 import secrets
 import time
@@ -12,7 +13,7 @@ import msgspec
 from . import errors
 from ._budget import RESEND_INTERVAL_S
 from ._dispatch import Attempts, Dispatcher, Race, Request
-from ._json import encode_json
+from ._json import BINARY_TYPES, encode_json
 from ._servers import RANDOM
 from ._transport import BodyReader
 from ._watched_reader import WatchedReader
@@ -33,15 +34,19 @@ class _Page(Protocol):
 PageT = TypeVar("PageT", bound=_Page)
 
 
+def _convert_query_value(value: Any) -> Any:
+    """Gives `value` the text that it has in a body, where that differs from `str(value)`."""
+    if isinstance(value, (enum.Enum, *BINARY_TYPES)):
+        value = msgspec.to_builtins(value)
+    return encode_json(value) if isinstance(value, bool | dict) else value
+
+
 def build_request(method: str, path: str, fields: Mapping[str, Any]) -> Request:
     """Puts the `fields` that are not None in the body of a POST, or else in the query string."""
     fields = {name: value for name, value in fields.items() if value is not None}
     if method == "POST":
         return Request(method, path, encode_json(fields))
-    texts = {
-        name: encode_json(value) if isinstance(value, bool | dict) else value
-        for name, value in fields.items()
-    }
+    texts = {name: _convert_query_value(value) for name, value in fields.items()}
     return Request(method, f"{path}?{urlencode(texts, quote_via=quote)}" if texts else path)
 
 

@@ -76,7 +76,7 @@ pub struct RoundedIntegers {
 
 /// Returns whether `statement` may compare the `_id` of an edge with a number. That excludes
 /// `toString(e._id)`, and with `has_text_key` also `_id = toInteger(...)`, unless it converts a number
-/// or one of the `number_fields`.
+/// or one of the `number_fields`, or a variable that `AS` or `IN` binds to one.
 fn uses_edge_key_as_number(
     statement: &str,
     has_text_key: bool,
@@ -90,6 +90,17 @@ fn uses_edge_key_as_number(
     let is_call =
         |index, name: &str| has_token(index, &|it| it.eq_ignore_ascii_case(name.as_bytes()));
     let is_key = |index| has_token(index, &|it| remove_quotes(it) == GENERATED_KEY.as_bytes());
+    let mut number_fields = number_fields.clone();
+    for window in tokens.windows(3) {
+        let (source, variable) = match *window {
+            [source, word, variable] if word.eq_ignore_ascii_case(b"AS") => (source, variable),
+            [variable, word, source] if word.eq_ignore_ascii_case(b"IN") => (source, variable),
+            _ => continue,
+        };
+        if number_fields.contains(source) {
+            number_fields.insert(variable);
+        }
+    }
     let is_number =
         |it: &[u8]| number_fields.contains(it) || it.first().is_some_and(u8::is_ascii_digit);
     let converts_number =

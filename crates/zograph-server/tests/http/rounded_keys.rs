@@ -33,6 +33,10 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
     let create_edge_query = |condition: &str| {
         create_query(&format!("(n)-[e:Link]->() WHERE {condition}"), edge_key.into())
     };
+    let create_list_query = |start: &str, condition: &str| {
+        let query = format!("{start} (n)-[e:Link]->() WHERE {condition} RETURN n.line");
+        json!({"query": query, "parameters": {"ids": [edge_key], "note": "42"}})
+    };
     let update = json!({"op": "update", "table": "Note", "key": {"_id": key}, "set": {"line": 0}});
     for (path, body) in [
         ("/v1/query", create_query("(n:Note {_id: $id})", key.into())),
@@ -44,6 +48,8 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         ("/v1/query", create_edge_query("// the user's edge\n/* it's \"old */ e.`_id` = $id")),
         ("/v1/query", create_edge_query("toInteger(toString(e._id)) = $id")),
         ("/v1/query", create_edge_query("e._id = toInteger('' + $id)")),
+        ("/v1/query", create_list_query("UNWIND $ids AS id MATCH", "e._id = toInteger(id)")),
+        ("/v1/query", create_list_query("MATCH", "any(id IN $ids WHERE e._id = toInteger(id))")),
         ("/v1/commit", json!({"mutations": [update]})),
     ] {
         for agent in ["node", "axios/1.7.2"] {

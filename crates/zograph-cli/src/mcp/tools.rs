@@ -30,6 +30,19 @@ fn parse_timeout(value: &Value) -> zograph::Result<Duration> {
     )
 }
 
+/// A reply that says that a write has committed. A proxy's own JSON with status 200 has no `version`.
+#[derive(serde::Deserialize)]
+#[serde(try_from = "PlainJson")]
+struct ReceiptJson(Value);
+
+impl TryFrom<PlainJson> for ReceiptJson {
+    type Error = &'static str;
+
+    fn try_from(PlainJson(reply): PlainJson) -> Result<Self, Self::Error> {
+        reply["version"].is_u64().then_some(Self(reply)).ok_or("`version` is not an integer")
+    }
+}
+
 /// An endpoint that is offered as a tool.
 pub(super) struct Endpoint {
     pub(super) name: &'static str,
@@ -102,9 +115,14 @@ impl Endpoint {
         if self.is_write && is_read {
             arguments.insert("read_only".to_owned(), true.into());
         }
-        let PlainJson(response) = match is_read {
-            true => client.call_endpoint(self.method.clone(), self.path, &arguments).await?,
-            false => client.send_write(self.method.clone(), self.path, &arguments).await?,
+        let (method, path) = (self.method.clone(), self.path);
+        if is_read && self.name != "get_write" {
+            let PlainJson(response) = client.call_endpoint(method, path, &arguments).await?;
+            return Ok(response);
+        }
+        let ReceiptJson(response) = match is_read {
+            true => client.call_endpoint(method, path, &arguments).await?,
+            false => client.send_write(method, path, &arguments).await?,
         };
         Ok(response)
     }

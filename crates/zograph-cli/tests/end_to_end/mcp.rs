@@ -203,6 +203,21 @@ async fn a_tool_asks_no_status_of_statements_that_only_read() {
 }
 
 #[tokio::test]
+async fn a_reply_without_a_version_is_no_receipt() {
+    let foreign_reply = (200, json!({"message": "upstream timeout"}).to_string());
+    let status = (200, json!({"status": "not_committed"}).to_string());
+    let write_script = vec![("/v1/commit", foreign_reply.clone()), ("/v1/write-status", status)];
+    for (name, arguments, script) in [
+        ("commit", json!({"mutations": build_increment()}), write_script),
+        ("get_write", json!({"write_id": "w"}), vec![("/v1/writes", foreign_reply)]),
+    ] {
+        let server = ScriptedServer::start(script).await;
+        let outcome = call_tool(&connect_session(&server).await, name, arguments).await;
+        assert!(outcome.is_err() && server.script.lock().is_empty(), "{name}: {outcome:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_deletion_with_a_number_as_branch_or_write_id_is_not_sent() {
     let server = ScriptedServer::start(Vec::new()).await;
     let session = connect_session(&server).await;

@@ -530,6 +530,38 @@ async fn the_lease_of_a_merge_delays_no_schema_change_of_an_unrelated_table() {
     assert!(max_duration.get() <= Duration::from_millis(150), "{max_duration:?}");
 }
 
+/// A known issue: an update depends on the whole schema. A client writes a row that it reads, so it
+/// takes a lease.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the update has delayed a schema change by")]
+async fn the_lease_of_an_update_delays_no_schema_change_of_an_unrelated_table() {
+    let (harness, _) = create_database().await;
+    let is_updated = Cell::new(false);
+    let add_columns = async {
+        for index in (0..).take_while(|_| !is_updated.get()) {
+            let (start, text) = (Instant::now(), format!("ALTER TABLE Item ADD c{index} INT64"));
+            run_statement(&harness, "main", &text, false).await.unwrap();
+            let delay = start.elapsed();
+            assert!(
+                delay < EVALUATION_DELAY / 4,
+                "the update has delayed a schema change by {delay:?}"
+            );
+            sleep(EVALUATION_DELAY / 4).await;
+        }
+    };
+    let write_row = async |index| {
+        let row = json!({"id": "s", "file": "a", "size": index});
+        harness.commit("main", json!([upsert("Symbol", row)])).await;
+        sleep(EVALUATION_DELAY / 4).await;
+    };
+    let text = "MATCH (s:Symbol {id: 's'}), (a:File {path: 'a'}) SET a.size = coalesce(s.size, 1)";
+    let update = async {
+        run_beside_clients(run_job(&harness, JobKind::Statement(text)), write_row).await.unwrap();
+        is_updated.set(true);
+    };
+    futures::join!(update, add_columns);
+}
+
 /// Both sides have the size 1 after a resolution, and their bases merge to 2. After a commit of that value in the
 /// target the merge has a conflict, so it must have one if that commit lands during the merge.
 #[tokio::test(start_paused = true)]

@@ -224,7 +224,9 @@ impl MergePlan {
             if let Some(winner) = winner {
                 side.decisions.units.insert(id, key.clone(), winner);
             }
-            self.units.insert_unit(id, key, winner);
+            let guards_values =
+                winner.is_some() || units[key].conflicts_with_inserted_owner(&owner);
+            self.units.insert_unit(id, key, guards_values);
         }
         conflicts.check_partial()?;
         self.outcome.resolved_count += conflicts.resolved_count;

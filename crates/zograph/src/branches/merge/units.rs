@@ -63,7 +63,8 @@ pub(super) struct UnitChanges {
 
 /// The hashes of the keys on which a plan depends, by table: owners with their units, single rows,
 /// and for an edge table also endpoints. A collision only costs a new plan. Each has whether the
-/// plan depends on the values of that row, as it does unless the row owns a unit without a conflict.
+/// plan depends on the values of that row, as it does unless the row owns a unit without a conflict,
+/// and its insertion would cause none.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct UnitHashes(BTreeMap<TableId, BTreeMap<u64, bool>>);
 
@@ -130,9 +131,9 @@ impl UnitHashes {
         self.insert_hash(table, hash_key(key), true);
     }
 
-    /// Adds the owner `key`, whose unit has the conflict that `winner` resolves, or none.
-    pub(super) fn insert_unit(&mut self, table: TableId, key: &[u8], winner: Option<Winner>) {
-        self.insert_hash(table, hash_key(key), winner.is_some());
+    /// Adds the owner `key`. With `guards_values`, any write of its own row needs a new decision.
+    pub(super) fn insert_unit(&mut self, table: TableId, key: &[u8], guards_values: bool) {
+        self.insert_hash(table, hash_key(key), guards_values);
     }
 
     fn insert_hash(&mut self, table: TableId, hash: u64, guards_values: bool) {
@@ -199,6 +200,12 @@ impl UnitChanges {
             Some(_) => conflicts.resolve(winners, describe),
             None => conflicts.resolve_without_base(winners, describe()),
         })
+    }
+
+    /// Returns whether a commit that inserts the missing `owner` into the target causes a conflict.
+    pub(super) fn conflicts_with_inserted_owner(self, owner: &RowState) -> bool {
+        !owner.exists.target
+            && self.describe_conflict(Sides { target: true, ..owner.exists }, false).is_some()
     }
 
     /// Returns the reason why the unit conflicts if both sides have changed its unknown rows.
@@ -461,9 +468,12 @@ impl SideChanges<'_> {
                     for ((key, unit), owner) in units.iter().zip(owners) {
                         if let Some(winner) = unit.decide(plan, key, &owner, conflicts) {
                             winners.insert(id, key.clone(), winner);
-                        } else if unit.has_unknown_row == [false; 2] && !unit.is_possible_owner {
+                        } else if unit.has_unknown_row == [false; 2]
+                            && !unit.is_possible_owner
+                            && !unit.conflicts_with_inserted_owner(&owner)
+                        {
                             if filter.is_none() {
-                                hashes.insert_unit(id, key, None);
+                                hashes.insert_unit(id, key, false);
                             }
                             continue;
                         }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::fixture::{Cluster, Process};
+use super::fixture::Cluster;
 use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
@@ -32,47 +32,68 @@ async fn node_that_returns_during_a_merge_keeps_its_values_and_its_new_edge() {
     }
 }
 
-/// A known issue: a unit whose owner exists on neither side is not judged again when a commit inserts it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "has missed the conflict of the inserted owner")]
-async fn an_owner_that_is_inserted_during_a_merge_conflicts_like_an_earlier_one() {
-    let run_query = async |process: &Process, branch: &str, query: &str| {
-        let request = parse(json!({"branch": branch, "query": query}));
-        process.database.query(request).await.unwrap();
-    };
+/// The source deletes one row of the owner `a`, and the target deletes that owner with both of its rows.
+/// The source forks after `shared_count` of the three statements that create the owner.
+async fn check_merges_beside_inserted_owner(shared_count: usize, tables: Option<&[&str]>) {
+    let create_table = "CREATE NODE TABLE Unit(id STRING PRIMARY KEY)";
+    let (create_owner, declare_owner) =
+        ("CREATE (:Unit {id: 'a'})", "ALTER TABLE Part OWNED BY Unit VIA unit");
+    let setup = [create_table, create_owner, declare_owner];
     let (original, writer) = Cluster::create(1).await;
-    for (branch, query) in [
-        ("main", "CREATE NODE TABLE Part(id STRING PRIMARY KEY, unit STRING)"),
-        ("main", "CREATE (:Part {id: 'f', unit: 'a'}), (:Part {id: 'g', unit: 'a'})"),
-    ] {
-        run_query(&writer, branch, query).await;
-    }
-    writer.fork("source", "main").await;
-    for (branch, query) in [
-        ("source", "MATCH (part:Part {id: 'f'}) DELETE part"),
-        ("main", "CREATE NODE TABLE Unit(id STRING PRIMARY KEY)"),
-        ("main", "CREATE (:Unit {id: 'a'})"),
-        ("main", "ALTER TABLE Part OWNED BY Unit VIA unit"),
-        ("main", "MATCH (unit:Unit) DETACH DELETE unit"),
-    ] {
-        run_query(&writer, branch, query).await;
-    }
-    original.advance_time(std::time::Duration::ZERO).await;
-    for request_count in 1.. {
-        let cluster = original.clone_store().await;
-        let (process, writer) = (cluster.start_process(), cluster.start_process());
-        let mut merge = Box::pin(process.merge("source", "main", "fail"));
-        if !process.pause_during(request_count, &mut merge).await {
-            break;
+    let run_queries = async |branch: &str, queries: &[&str]| {
+        for query in queries {
+            let request = parse(json!({"branch": branch, "query": query}));
+            writer.database.query(request).await.unwrap();
         }
-        let version = writer.commit("main", json!([upsert("Unit", json!({"id": "a"}))])).await;
-        process.resume();
-        let outcome = merge.await;
-        // The first requests precede the plan, so the merge sees the commit as an earlier one.
-        assert!(request_count > 1 || outcome.is_err(), "an earlier commit is no conflict");
-        assert!(
-            !outcome.is_ok_and(|merge_version| merge_version > version),
-            "request {request_count} has missed the conflict of the inserted owner"
-        );
+    };
+    let create_parts = [
+        "CREATE NODE TABLE Part(id STRING PRIMARY KEY, unit STRING)",
+        "CREATE (:Part {id: 'f', unit: 'a'}), (:Part {id: 'g', unit: 'a'})",
+    ];
+    run_queries("main", &[&create_parts, &setup[..shared_count]].concat()).await;
+    writer.fork("source", "main").await;
+    run_queries("source", &["MATCH (part:Part {id: 'f'}) DELETE part"]).await;
+    run_queries("main", &setup[shared_count..]).await;
+    run_queries("main", &["MATCH (unit:Unit) DETACH DELETE unit"]).await;
+    original.advance_time(std::time::Duration::ZERO).await;
+    for on_conflict in ["fail", "source"] {
+        let request = json!({"source": "source", "tables": tables, "on_conflict": on_conflict});
+        let mut first_outcome = None;
+        for request_count in 1.. {
+            let cluster = original.clone_store().await;
+            let (process, writer) = (cluster.start_process(), cluster.start_process());
+            let mut merge = Box::pin(process.database.merge_branch(parse(request.clone())));
+            if !process.pause_during(request_count, &mut merge).await {
+                break;
+            }
+            let mutations = json!([upsert("Unit", json!({"id": "a"}))]);
+            let version = writer.commit("main", mutations).await;
+            process.resume();
+            let response = merge.await;
+            if response.as_ref().is_ok_and(|it| it.write.version < version) {
+                continue;
+            }
+            let count = response.map(|it| it.resolved_conflict_count).map_err(|it| it.code);
+            assert_ne!(count, Ok(0), "request {request_count} of {request} has no conflict");
+            // The first request precedes the plan, so the merge sees the commit as an earlier one.
+            let outcome = (count, writer.dump("main", None).await);
+            assert_eq!(*first_outcome.get_or_insert(outcome.clone()), outcome, "{request}");
+        }
+        assert!(first_outcome.is_some());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_is_inserted_during_a_merge_conflicts_like_an_earlier_one() {
+    check_merges_beside_inserted_owner(0, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inserted_owner_conflicts_if_both_sides_have_its_table() {
+    check_merges_beside_inserted_owner(1, None).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inserted_owner_conflicts_if_a_partial_merge_omits_its_table() {
+    check_merges_beside_inserted_owner(3, Some(&["Part"])).await;
 }

@@ -205,6 +205,31 @@ async fn a_job_is_serialized_after_concurrent_commits() {
     assert!(throttled_job_count > 0);
 }
 
+/// A known issue: the lease of a job covers a whole attempt, however long that takes.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the job has refused a write for")]
+async fn a_slow_job_delays_a_write_of_its_rows_for_at_most_10_s() {
+    let (harness, writer) = create_graph(0).await;
+    let write_rows = async {
+        loop {
+            let (start, text) = (Instant::now(), "MATCH (n:N {id: 1}) SET n.v = n.v + 1");
+            while let Err(error) = writer.query(QueryRequest::new(text)).await {
+                assert_eq!(error.code, ErrorCode::Throttled, "{error}");
+                let delay = start.elapsed();
+                assert!(delay <= MAX_LEASE_DURATION, "the job has refused a write for {delay:?}");
+                sleep(Duration::from_secs(1)).await;
+            }
+        }
+    };
+    let text = "MATCH (n:N) OPTIONAL MATCH (n)-[e]-() DELETE n, e";
+    let job = run_statement(&harness.database, "main", text, true);
+    tokio::select! {
+        biased;
+        outcome = Box::pin(job) => assert!(outcome.is_ok(), "{outcome:?}"),
+        () = write_rows => unreachable!(),
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_job_starts_over_if_the_changed_rows_exceed_the_memory_of_its_commit() {
     for (row_count, text_length) in [(99_000, 40), (3_000, 30_000)] {

@@ -1,10 +1,12 @@
 //! Reads stdin for the MCP library, which never answers a line that `serde_json` refuses, rounds
-//! an integer beyond 64 bits, and replaces an object with the private key of `serde_json`.
+//! an integer beyond 64 bits, keeps the last of repeated keys, and replaces an object with the
+//! private key of `serde_json`.
 
 use serde::Deserialize;
+use serde::de::DeserializeSeed;
 use serde_json::{Value, json};
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use zograph_commit::json::PlainJson;
+use zograph_commit::json::{PlainJson, ValueDecoder, measure_json};
 
 /// Replaces the tool of a call that cannot be parsed. Its argument `message` has the cause.
 pub(super) const MALFORMED_CALL_TOOL: &str = "zograph/malformed_call";
@@ -43,9 +45,22 @@ pub(super) fn open_input() -> impl AsyncRead + Send + Unpin {
     reader
 }
 
+/// Returns whether the decoder reads more of `line` than its value keeps.
+fn has_repeated_key(line: &[u8]) -> bool {
+    let mut decoded_bytes = 0;
+    let mut add_bytes = |byte_count| {
+        decoded_bytes += byte_count;
+        true
+    };
+    let value =
+        ValueDecoder(&mut add_bytes).deserialize(&mut serde_json::Deserializer::from_slice(line));
+    value.is_ok_and(|value| measure_json(&value) < decoded_bytes)
+}
+
 /// Returns `None` if `line` is valid and exact JSON, or has no ID to answer.
 fn replace_malformed_request(line: &[u8]) -> Option<Value> {
     let cause = match zograph::parse_exact_json(line) {
+        Ok(_) if has_repeated_key(line) => "a key of an object is given twice".into(),
         Ok(PlainJson(request)) if serde_json::from_slice(line).ok().as_ref() == Some(&request) => {
             return None;
         }
@@ -77,12 +92,14 @@ mod tests {
         };
         let nested = "[".repeat(200) + &"]".repeat(200);
         let (integer, map) = ("18446744073709551617", r#"{"$serde_json::private::RawValue": "1"}"#);
-        for value in [r#""\ud83d""#, "1e999", integer, "NaN", "-Infinity", &nested, map] {
+        let repeated = r#"[{"n": 1, "\u006e": 2}]"#;
+        for value in [r#""\ud83d""#, "1e999", integer, "NaN", "-Infinity", &nested, map, repeated] {
             let request = replace_malformed_request(build_line(value).as_bytes()).unwrap();
             assert_eq!(request["id"], 7);
             assert_eq!(request["params"]["name"], MALFORMED_CALL_TOOL);
         }
-        for line in [&build_line(r#""\ud83d\ude00""#), "\n", "text"] {
+        let valid = r#"{"n": {"n": ["\ud83d\ude00", 1.5, null, true, {}]}}"#;
+        for line in [&build_line(valid), "\n", "text"] {
             assert_eq!(replace_malformed_request(line.as_bytes()), None);
         }
     }

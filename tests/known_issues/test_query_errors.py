@@ -2,6 +2,8 @@
 
 import pytest
 
+from support import check_behavior
+
 GUARD = "EXISTS { (d)-[:Contains]->(:File {is_dated: true}) }"
 PAIR = "MATCH (d:Directory {id: 2})-[:Contains]->(f:File) WHERE f.is_dated AND"
 COUNT = "RETURN count(*) + 1"
@@ -136,7 +138,7 @@ async def test_error_that_no_column_type_shows_is_guarded(cluster, pattern, cond
     guard = "CASE WHEN f.is_dated THEN %s END" if cluster.is_control else "f.is_dated AND %s"
     query = f"{pattern % (guard % condition)} RETURN count(*)"
     response = await server.send_request("POST", "/v1/query", query=query)
-    assert response.body.get("rows") == [[1]], response.body
+    check_behavior(response.body.get("rows") == [[1]], response.body)
 
 
 async def check_guard(cluster, column_type, value, conditions):

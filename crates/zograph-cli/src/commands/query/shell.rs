@@ -157,7 +157,7 @@ pub(super) async fn run_shell(
     let mut input = String::new();
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
-        // A job that returns from the background gets no signal.
+        // The editor restores the mode that it finds, so it must not wait for the task above.
         leave_canonical_mode();
         // An embedded committer keeps running while the terminal is read.
         let line;

@@ -2,6 +2,7 @@
 //! shell leaves that mode for as long as it runs.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use nix::sys::termios::{
     LocalFlags, SetArg, SpecialCharacterIndices, Termios, tcgetattr, tcsetattr,
@@ -12,6 +13,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// The values of `TERM` for which the editor relies on canonical mode.
 const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+
+/// No signal tells a running job that it has returned to the foreground.
+const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Stands for a typed control character that the shell can neither apply nor pass on as text. The
 /// editor does not report the code point of a C1 character.
@@ -36,9 +40,13 @@ fn set_mode_without(mut mode: Termios, flags: LocalFlags) -> nix::Result<()> {
     tcsetattr(io::stdin(), SetArg::TCSANOW, &mode)
 }
 
+fn is_in_background() -> bool {
+    tcgetpgrp(io::stdin()).is_ok_and(|group| group != getpgrp())
+}
+
 /// Does nothing in the background, where a change of the mode would stop the process.
 pub(super) fn leave_canonical_mode() {
-    if !tcgetpgrp(io::stdin()).is_ok_and(|group| group != getpgrp())
+    if !is_in_background()
         && let Ok(mode) = tcgetattr(io::stdin())
         && mode.local_flags.contains(LocalFlags::ICANON)
     {
@@ -52,6 +60,9 @@ pub(super) fn watch_resumptions() -> io::Result<impl Future<Output = ()>> {
     let mut resumptions = signal(SignalKind::from_raw(nix::libc::SIGCONT))?;
     Ok(async move {
         while resumptions.recv().await.is_some() {
+            while is_in_background() {
+                tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
+            }
             leave_canonical_mode();
         }
     })

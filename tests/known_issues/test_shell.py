@@ -1,5 +1,6 @@
 """The shell under the job control of a parent shell."""
 
+import asyncio
 import fcntl
 import os
 import select
@@ -24,7 +25,7 @@ def read_until(terminal, text):
         output += os.read(terminal, 4096)
 
 
-async def test_shell_leaves_canonical_mode_when_it_returns_from_the_background(cluster):
+def check_return_from_background():
     terminal, slave = os.openpty()
     with socket.create_server(("127.0.0.1", 0)) as server:
         server.settimeout(TIMEOUT_S)
@@ -53,3 +54,7 @@ async def test_shell_leaves_canonical_mode_when_it_returns_from_the_background(c
             parent.wait()
             os.close(terminal)
             os.close(slave)
+
+
+async def test_shell_leaves_canonical_mode_when_it_returns_from_the_background(cluster):
+    await asyncio.to_thread(check_return_from_background)

@@ -68,7 +68,7 @@ and the read p99 from 1 s (one run) to 5 s. At 100 commits/s the read p99 fell f
 
 ## A regression at full size
 
-`6599e392` collapses at 1,000 commits/s from empty caches. [`docs/performance.md`](../docs/performance.md#the-full-graph) has each run. These are p99s in ms, three runs each, on different machines of one size:
+`6599e392` collapses at 1,000 commits/s from empty caches. [A later section](#the-full-graph) has each run. These are p99s in ms, three runs each, on different machines of one size:
 
 | Beside 2,000 reads/s | `374f93a5`: commits | Reads | `6599e392`: commits | Reads | Cores of all servers |
 |---|---|---|---|---|---|
@@ -89,3 +89,74 @@ the [cheaper lookups and wake-ups](commit-cpu.md#wake-ups-allocation-and-lookups
 - Second suspect: the old limit refused most reads while the caches filled, which left the CPU to commits.
 
 The next step is `small-1000` and `commits --rate 1000` on 10664cb6, on its parent and on 64e3dee5, and one run with a load that rises slowly.
+
+## Figures of earlier releases
+
+These stood in the manual until 0.3.0. A figure is one run on the `s3` profile unless its row says otherwise. † marks release 0.1.0. `6599e39` preceded release `d45d1a47`.
+The other builds of zograph, and those marked ‡, preceded release `88436a9`: a commit took one store round trip instead of two, and a read of a cached, stated version none.
+
+| Machine | Hardware |
+|---|---|
+| S | A virtual machine with 8 AMD EPYC cores and 32 GiB, which also ran the emulator and the generator |
+| L | The same with 32 cores and 125 GiB |
+| C | 400 servers on 16 virtual machines of 4 cores, with the emulator and the generator on others. User-space tunnels add a round trip of at least 2 ms, and saturate far sooner than a real network. The builds are without link-time optimization, and the benchmark takes `--server-urls` |
+
+### The full graph
+
+400 servers of one zone, each with 2 threads and 256 MiB of cache, serve 960 M rows and 2,000 reads/s. Each run starts with empty caches, and measures 15 s after
+a warm-up of 10 s. A request that has not succeeded after 15 s of resending fails, and has infinite latency. These are three runs each on L at commit `6599e39`, which still has standbys.
+The runs of 0.2.0 at 1,000/s alternated with them; its other figures are from separate runs. Latencies are in ms.
+
+```sh
+zograph-bench populate /dev/shm/graph --scale 1 --load-argument=--memory-mib=16384
+python scripts/measure_scale.py --dataset-dir /dev/shm/graph --duration 15 --cases small-100 small-1000 indexer-1000 small-3000
+```
+
+| Offered commits | Target | Landed per second | p50 | p99 | Read p99 | 0.2.0 |
+|---|---|---|---|---|---|---|
+| 100/s | 115, 195 | All | **110, 111, 113** | 176, 190, 202: **missed once** | 89, 91, 88 | p50 155 to 160; p99 238 to 249; read p99 83 to 113 |
+| 1,000/s | p99 220 | 279, 377, 998 | inf, inf, 199 | inf, inf, 4,974: **missed** | inf, inf, 1,115 | 443, 504 and 515 a second land; most reads fail |
+| 1,000/s from [indexers](../docs/benchmarks.md#method) | The same | 551, 929, 990 | 13,935, 8,612, 5,001 | inf, inf, 14,669: **missed** | 16,232, 6,307, 4,343 | 59 to 65% fail |
+| 3,000/s | p99 300 | 1,633, 2,541, 1,870 | 15,690, 10,330, 15,287 | inf: **missed** | 13,996, 3,898, 12,978 | Not measured |
+
+**A start from empty caches at 1,000 commits/s beside these reads overloads the machine.** Commits are refused in the first 5 s, and only one of the six runs
+recovered within its 25 s, after 16 s. Warm caches were not measured at that rate. At 100/s nothing is refused, the p99 of the first 5 s is 312 to 669 ms, and latency is normal after 3 s.
+[`benchmark-workloads.md`](benchmark-workloads.md) compares this with an earlier build, which had a commit p99 of 210 ms at 1,000/s but refused many reads.
+
+### One branch through 16 servers
+
+The same builds and machine, three runs each, without reads. The command is `measure_scale.py --dataset-dir DIRECTORY --servers 16 --cases commits`, and the target is a p99 of 300 ms.
+
+| Graph and arguments | Build | Landed per second | p50 | p99 |
+|---|---|---|---|---|
+| 1 M rows, `--rate 40000 --warm-up 2 --duration 6`, alternating | `6599e39` | 35,903, 31,163, 39,903 | 1,084, 910, 355 | 3,759, 4,257, 2,627: **missed**. About 60% of the first 2 s are refused |
+| | 0.2.0 | 39,729, 40,125, 39,966 | 233, 239, 188 | 675, 428, 324, with no refusal |
+| 960 M rows, `--rate 10000 --duration 8` | `6599e39` | 2,708, 2,585, 2,870 | 13,053, 13,051, 11,964 | inf: **missed** |
+
+### Branches, loads and compaction
+
+| Case | Target | Result | Machine and command |
+|---|---|---|---|
+| 1,500 forks at once through 100 servers | They finish | Not measured with this command | S `branches --servers 100 --forks 1500 --fork-concurrency 1500` |
+| Fork of 960 M rows | p99 350 ms | 459 ms† | L `branches --scale 1` |
+| Load of 2 M rows under 100 commits/s | 10 s | 2.5 s† | S `load` |
+| 14 fragments into 1 under 50 commits/s | 100 of 100 | 100 of 100†, median 1.2 s | S `compaction` |
+
+[Loads](../docs/load.md#measurements) have the import rate; the target is twice Kuzu's.
+
+### Everything at once
+
+`day --servers 400` runs 100 commits/s, 2,000 reads/s, 1,500 branches and the history checker, while it
+loads 2 M rows, merges, compacts every table and collects garbage. A fault is a killed or paused server.
+The targets are a commit p99 of 220 ms in every minute, 350 ms with faults, 1 GiB per server and 10 gets per commit.
+
+| Rows | Machines | Faults | Worst minute's commit p99 | Largest server | Gets per commit |
+|--:|---|---|--:|--:|--:|
+| 240 M | C, for 2 minutes | None | 223 ms: **missed** | **660 MiB** | 22.8: **missed**. Most keys that commits and reads need are cold |
+| 96 M | C, for 5 minutes | The committer, each minute | **222 ms** | | |
+| 960 M† | L | None | 256 ms | 890 MiB | 21.1 |
+| 960 M† | L | 69 | 555 ms | 901 MiB | |
+
+Compacting 960 M rows took 288 s†. The largest server is the one that compacts, and `compact --parallelism` trades its memory against time.
+
+In the manual's comparison with Delta Lake and Lance, 16 servers of 0.1.0 reached 9,959 commits/s with a p99 of 231 ms, and none failed.

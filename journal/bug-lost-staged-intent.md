@@ -12,7 +12,7 @@ the same store, so the takeover voided it.
 unchanged, because stores of `88436a9` have them. A second copy of each intent was rejected without a trial: it doubles the puts, changes the
 format, and only moves the fault to the loss of two objects.
 
-**Cost.** One more round trip for each commit; `docs/performance.md` has the figures. In the simulator a commit to an idle branch costs 7.4
+**Cost.** One more round trip for each commit; [benchmark-workloads.md](benchmark-workloads.md#the-full-graph) has the figures of 0.2.0. In the simulator a commit to an idle branch costs 7.4
 puts and listings instead of under 6.
 
 **Tests.** `an_acknowledged_commit_whose_intent_is_lost_is_damage`. The tests in `staging.rs` turn the option on, half of the simulator's seeds

@@ -128,3 +128,40 @@ head and connects, which added 100 ms to the slowest 1% of the third row from th
 
 It puts one log object at a time and hedges none, so a commit waits for the rest of one put and all of the next. That matches zograph where puts
 vary little. I did not look for the cause of its ceiling near 10,000/s, and tuned nothing but the interval.
+
+## Figures of release `88436a9`
+
+These builds preceded release `88436a9`. A commit took one store round trip instead of two, and a read of a cached, stated version none. † marks release 0.1.0.
+[Machines](benchmark-workloads.md#figures-of-earlier-releases) S, L and C are described with the other earlier figures.
+
+### Other commit loads
+
+Three runs each on L at commit `d3f26a7`, alternating with release 0.1.0. Cases of up to 1,000 commits/s through up to 400 servers ran side by side,
+on 4 to 16 cores each. Latencies are in ms.
+
+| Case | Target | p50 | p99 | p99 of 0.1.0 | Command |
+|---|---|--:|---|---|---|
+| 100/s through 400 processes on `s3-measured` | 95, 170 | **81** | **134, 137, 132** | | `commits --servers 400 --duration 40 --read-rate 100 --profile s3-measured` |
+| Through 2,000 processes on `s3` | 80, 150 | **73** | **144, 139, 143** | | `commits --servers 2000 --duration 40 --read-rate 100` |
+| No connections between servers | p99 350 | | **324, 325, 335** | 385, 398, 392 | `commits --servers 400 --duration 30 --store-only` |
+| 1,000/s that increment one row | p99 150 | | **123, 131, 130** | 193, 206, 207 | `commits --servers 16 --rate 1000 --kind increment` |
+| 40,000/s | p99 250 | | 398, 358, 354: **missed** | 309, 293, 299 | `commits --servers 16 --rate 40000 --duration 6 --warm-up 2` |
+| Write on an idle branch | p99 280 | | **237, 229, 258** | 353, 378, 313 | `idle --requests 100` |
+| Status call on an idle branch | p99 280 | | **193, 230, 204** | 355, 309, 360 | The same run |
+| Fork | p99 350 | | **320, 323, 318** | 970, 1,005, 772 | `branches --forks 100 --merges 12` |
+| The slowest of 12 merges of 1,000 rows, under 100 commits/s | 600 | | **288, 280, 388** | 458, 676, 455 | The same run |
+
+These single runs are without link-time optimization. [`commit-tail.md`](commit-tail.md) names their builds.
+
+| Case | p50, p99 in ms | Machines, and arguments of `commits` |
+|---|---|---|
+| 100/s through 400 servers on several machines | 82, 150: **just missed**; `s3-measured` 93, 145 | 5 of 4 cores, round trips of 3 to 5 ms: `--server-urls URLS --duration 100` |
+| The same through 2,000 | 86, 147: the p50 is **missed**; `s3-measured` 93, 151. The p99 is 203 while the servers are new | With `--warm-up 60` |
+| 100/s on 96 M rows, with 4.9 gets of cold keys for each | 113, 188: **missed** | S: `--servers 400 --scale 0.1 --warm-up 20 --duration 100` |
+| 100/s on `s3-express`, three runs; the target is a p99 of 35 | **17, 30 to 33** | 3 cores of L: `--servers 16 --profile s3-express --duration 15` |
+
+**Limits.** The rate of one branch is limited by the committer's CPU, and not
+by the store. A committer with six cores reaches 26,600 to 29,400 commits/s, against 33,300 to 36,500 for 0.1.0 (two runs each, at commit
+`a7b44ab`, with the other servers on other machines). The servers use 1.27 times the CPU of 0.1.0 for each commit, for the receipt's
+`counts`, the standby and the senders ([`commit-cpu.md`](commit-cpu.md)).
+After 10 M commits of history, a commit's p99 is 1.06† times that of a new database, and a cold key's 1.16† times.

@@ -154,3 +154,27 @@ slowest write was 459 ms for a kill, 510 ms for a pause, 479 ms for isolation, 6
 - **No huge pages** (`MIMALLOC_ALLOW_THP=0`). The first touches of memory cost as much as before, and one kill took 6.4 s.
 - **Trusting a slow probe until the deadline.** Two pauses of a sender made two probes take 5 s each. The second counted as fast under the timeout that the
   first had lengthened, so the sender waited 25 s on a healthy store. The simulator found it once in about 20,000 seeds. A probe above 0.8 s is now repeated.
+
+## Figures of release `88436a9`
+
+These builds preceded release `88436a9`. A commit took one store round trip instead of two, and a read of a cached, stated version none. They had followers instead of replicas, and another takeover rule.
+[Machines](benchmark-workloads.md#figures-of-earlier-releases) S, L and C are described with the other earlier figures.
+
+### A failed committer
+
+The slowest request through a healthy server on C, in ms, with one value for each fault. No write was refused. Values above their target are **bold**.
+`commits --scale 0.01 --rate N --read-rate 1000 --resend-delay 0.3`; [`failover.md`](failover.md) names the builds.
+
+| Fault | Target | 100 commits/s | 1,000/s | 1,000/s, 2,000 servers |
+|---|--:|---|---|---|
+| Graceful exit | 300 | 244, **326** | **356, 448, 699** | 258, **414** |
+| Kill | 500 | 316, 415 | **502, 515, 933** | 432, **527** |
+| Pause | 750 | 532, 550 | 623, 642, 665 | 578, 662, **3,816** |
+| Cut off; partitioned from peers; power loss | 750 | | 684; **953**; **882** | |
+| The first standby fails too | 2,500 | 394 to 859 | 597 to **2,609** | |
+| Reads, if the committer alone fails | 550 | 112 to **592** | 297 to **2,573**, with refusals | 184 to **3,676**, with refusals |
+
+If both standbys fail too, the successor's cache is empty, and at 1,000 commits/s on 4 cores writes waited 1.3 to 4.4 s. Under overload, a failure delayed them by up to 5.1 s.
+Reads are slow because a follower with an empty cache inherits them. Beside 12,000 reads/s, writes took up to 2.3 s, and a third of the reads were refused.
+During a rolling restart at 1,000 commits/s the slowest write took 523 ms. There was no takeover in 12 brownouts of the store, in 26 minutes of steady
+traffic, or in 27 minutes with overloads. But 1,000 commits/s from cold caches on 240 M rows caused repeated takeovers without any fault; on 96 M rows they did not.

@@ -87,3 +87,24 @@ The feed's runs alternated. The other cases ran once before, and an hour earlier
 - First pages that spanned checkpoints differed from the answers recorded with format 1, and made a reader
   of a few commits wait for 8 segments. They end at the checkpoint again.
 - Ending `read_commits` at 16 MiB within a segment saved no memory, because the rows share its buffers.
+
+## Figures of release `88436a9`
+
+[Machines](benchmark-workloads.md#figures-of-earlier-releases) S, L and C are described with the other earlier figures.
+
+### History and maintenance
+
+Three runs each at commit `433d488`, without link-time optimization. The server, the emulator and the client shared 4 cores of L, which other work
+kept at a load of 40 to 105. Each command takes `--servers 1 --server-threads 4`.
+
+| Case | Target | Result | Command |
+|---|--:|--:|---|
+| Change feed of 500 concurrent writers | 20,000 commits/s | **21,200 to 25,200** | `feed` |
+| Change feed of one sequential writer | The same | 1,740 to 1,840: **missed**. Each commit takes a get | |
+| One row's 3,001 versions | 2 s | **0.9 to 1.2 s** | |
+| Merge of 1 M updated nodes; of 1 M new edges | 5 s | **3.9 to 4.5 s; 3.7 to 4.4 s** | `merge`, `merge --kind edges` |
+| Their diff, with all rows | 5 s | **4.6 to 4.9 s** | `merge` |
+| `verify` of 1,500 branches | 20 s | **5.0 to 5.5 s** | `maintenance` |
+| `gc` of them, with nothing to do | 20 s | **7.8 to 8.7 s** | |
+| `gc` that checkpoints each | 20 s | 19.4 to 20.7 s | |
+| `gc` that expires all history | 20 s | 27 to 28 s: **missed**. Each branch needs several swaps | |

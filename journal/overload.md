@@ -470,3 +470,35 @@ Each of ten rules of flow control was switched off in turn, under the protocol t
 | The fair share; the list of excess writes; the committer's own refusal; the bound on waiting writes | Nothing failed. They now have unit tests |
 
 None was deleted. The fair share alone lets a second sender of large writes in, and the last two are the only bounds on their queues.
+
+## Figures of release `88436a9`
+
+These builds preceded release `88436a9`. A commit took one store round trip instead of two, and a read of a cached, stated version none. 
+[Machines](benchmark-workloads.md#figures-of-earlier-releases) S, L and C are described with the other earlier figures.
+
+### Neighbours
+
+`neighbours --servers 4` sends 100 small commits/s beside each of 16 disturbing workloads in turn: large commits, scanning write
+queries, contended rows, stalled uploads and others. The target is 1.5 times the undisturbed p99, with no refusal and no takeover.
+
+| Neighbour | The small commits' p99 | The neighbour itself |
+|---|---|---|
+| Each of the 16, on S at commit `28aff83` | **At most 1.22 times**; no refusal or takeover | [`overload.md`](overload.md) has each |
+| 200 replaced files of 2,000 rows a second, whose target is a p99 of 500 ms; three runs on L at `d3f26a7` | **1.32, 1.34, 1.28 times** | p99 **225, 212, 238 ms** |
+| 150 a second, if the committer has 8 cores | **1.43 times** | p99 310 ms. At 200 a second it lacks CPU, and the p99 is 7 s |
+
+The files are `neighbours --servers 4 --server-threads 16 --only files --file-rate N`.
+
+### Overload
+
+The target is 90% of the ceiling at 2 and 10 times that load, and normal latency within 2 s afterwards. It is **missed**: the committer has one
+core, and spends up to 37% of it on refusing its own HTTP clients. The other servers and the generator had separate machines, at commit `a7b44ab`:
+`commits --server-urls URLS --rate 50 --overload-rate A,B,C --duration 42`. A build's rate varies by up to a third between periods.
+
+| Load | Ceiling per second | At twice that | At ten times | Normal after |
+|---|--:|--:|--:|--:|
+| Small commits through 16 servers, two runs | 4,840; 6,080 | 99%; 88% | 74%; 86% | 2 s |
+| Through 64 servers, two runs | 5,320; 7,450 | 102%; 89% | 86%; 71% | 2 s |
+| Files, `--kind replace-file` | 30 | 87% | 77% | 3 s |
+
+A second client's small writes were never refused in these runs. In two of the harsher cases of [`overload.md`](overload.md), 0.6% were.

@@ -124,3 +124,88 @@ selectivity of a range between variables. Counting the range for a sample of inp
 
 Parallel grouping, sorting and breadth-first search. Joins on graphs whose arrays do not fit. A pattern with two unbounded paths over one
 table enumerates the first, since they must share no relationship.
+
+## Each query of the comparison with Kuzu
+
+The [manual](../docs/analytics.md#comparison-with-kuzu) has the method and the summary. The build preceded release `88436a9`.
+
+The times are milliseconds at commit `9f8be85`, built without LTO. Both systems had the same 4 cores of a 32-core AMD EPYC virtual machine
+with a load average of 60 to 90, so single figures vary by up to a half. "First" is the first run of the query; one server answered them
+in this order, so it includes building only the arrays that no earlier query had used. The next column is the median of three more runs,
+with the slowest in parentheses. A ratio above 1 means that Kuzu is faster.
+
+### Code graph
+
+| Query | zograph, first | zograph | Kuzu, first | Kuzu | Ratio |
+|---|--:|--:|--:|--:|--:|
+| count nodes | 104 | 3.3 (3.5) | 13 | 1.7 (1.9) | 1.95 |
+| count edges | 551 | 18.7 (22.7) | 53 | 38.3 (40.9) | 0.49 |
+| filter on an integer | 152 | 9.4 (9.8) | 15 | 4.3 (10.0) | 2.17 |
+| filter on three columns | 205 | 14.2 (14.6) | 39 | 23.1 (27.9) | 0.62 |
+| lookup without an index | 812 | 38.7 (39.4) | 115 | 49.8 (54.8) | 0.78 |
+| substring search | 81 | 62.0 (64.5) | 50 | 45.6 (48.1) | 1.36 |
+| substring search in keys | 23 | 18.9 (25.6) | 31 | 32.2 (33.9) | 0.59 |
+| regular expression | 91 | 129.8 (135.1) | 70 | 89.2 (111.5) | 1.45 |
+| string function | 145 | 115.1 (167.0) | 95 | 55.4 (71.4) | 2.08 |
+| sum and average | 38 | 33.8 (95.1) | 13 | 9.3 (10.5) | 3.61 |
+| arithmetic and CASE | 18 | 18.6 (20.4) | 40 | 20.8 (23.3) | 0.89 |
+| top 10 | 33 | 23.4 (23.6) | 44 | 31.6 (38.7) | 0.74 |
+| top 10 by a string | 82 | 54.6 (55.0) | 64 | 47.1 (57.3) | 1.16 |
+| deep page of a sort | 267 | 108.1 (148.9) | 523 | 525.7 (568.3) | 0.21 |
+| few groups | 15 | 18.1 (19.0) | 38 | 39.8 (41.9) | 0.45 |
+| groups of two columns | 29 | 31.4 (61.9) | 53 | 41.0 (46.5) | 0.77 |
+| many groups | 81 | 76.0 (81.6) | 230 | 295.1 (305.5) | 0.26 |
+| distinct values | 132 | 129.1 (132.8) | 185 | 156.9 (171.2) | 0.82 |
+| edge property | 1,015 | 88.3 (103.7) | 135 | 118.3 (122.0) | 0.75 |
+| join on a value | 51 | 43.3 (45.0) | 22 | 14.2 (16.4) | 3.05 |
+| most called symbols | 1,857 | 53.9 (84.7) | 2,734 | 2,627.9 (2,631.5) | 0.02 |
+| degree distribution | 57 | 53.5 (93.9) | 576 | 533.7 (663.4) | 0.10 |
+| calls between kinds | 227 | 242.8 (287.9) | 988 | 1,206.9 (1,270.7) | 0.20 |
+| filters on both ends | 23 | 21.1 (21.4) | 288 | 287.6 (309.2) | 0.07 |
+| unused symbols | 28 | 22.0 (23.1) | 415 | 410.5 (418.2) | 0.05 |
+| optional count | 873 | 44.8 (48.9) | 213 | 198.4 (201.9) | 0.23 |
+| 2-hop paths | 128 | 123.4 (154.5) | 89 | 113.8 (119.9) | 1.08 |
+| 2-hop paths with filters | 46 | 51.3 (66.6) | 362 | 395.0 (400.0) | 0.13 |
+| calls between packages | 1,025 | 840.4 (876.2) | 3,591 | 3,183.1 (4,596.5) | 0.26 |
+| files that use a package | 90 | 5.6 (5.7) | 11 | 9.5 (9.7) | 0.59 |
+| triangles | 868 | 805.1 (823.3) | 4,993 | 3,926.6 (4,068.8) | 0.21 |
+| mutual calls | 90 | 108.5 (137.2) | 4,166 | 3,633.5 (4,544.5) | 0.03 |
+| mutually dependent files | 8 | 10.3 (21.7) | 108 | 127.8 (135.5) | 0.08 |
+| pairs of files by calls | 2,528 | 2,441.6 (2,679.0) | 6,124 | 6,142.5 (6,177.6) | 0.40 |
+| paths through hubs | 138 | 81.9 (100.9) | 10,309 | 10,807.4 (10,947.5) | 0.01 |
+| symbols with one name | 2,112 | 1,782.8 (2,018.5) | 2,463 | 1,596.4 (1,902.5) | 1.12 |
+| callers of a hub | 12 | 7.3 (8.7) | 300 | 179.1 (209.0) | 0.04 |
+| all reachable callees | 224 | 254.2 (270.3) | 727 | 552.0 (854.5) | 0.46 |
+| callers within 3 hops | 324 | 278.9 (280.5) | 509 | 648.1 (728.9) | 0.43 |
+| distances | 172 | 167.4 (181.4) | 393 | 493.4 (531.2) | 0.34 |
+| EXISTS over a path | 132 | 8.8 (9.3) | 83 | 91.7 (111.8) | 0.10 |
+| paths of up to 4 hops | 9 | 8.2 (8.8) | 53 | 36.7 (47.7) | 0.22 |
+
+### Social graph
+
+| Query | zograph, first | zograph | Kuzu, first | Kuzu | Ratio |
+|---|--:|--:|--:|--:|--:|
+| LSQB 1: a long chain | 2,361 | 123.9 (145.9) | 2,258 | 2,422.7 (3,473.4) | 0.05 |
+| LSQB 2: a cycle of four | 646 | 132.0 (150.0) | 2,958 | 3,338.6 (3,418.3) | 0.04 |
+| LSQB 3: triangles in a country | 160 | 143.7 (144.3) | 2,772 | 2,809.5 (2,849.9) | 0.05 |
+| LSQB 4: a star | 31 | 23.1 (30.9) | 400 | 358.8 (413.1) | 0.06 |
+| LSQB 5: an inequality | 166 | 157.7 (175.2) | 835 | 982.9 (1,084.5) | 0.16 |
+| LSQB 6: friends of friends | 1,128 | 1,159.6 (1,160.5) | 5,543 | 5,321.6 (6,057.3) | 0.22 |
+| LSQB 7: optional edges | 57 | 55.7 (66.3) | 1,384 | 1,306.1 (1,475.1) | 0.04 |
+| LSQB 8: a negated edge | 148 | 195.0 (205.7) | 2,211 | 2,626.0 (3,088.2) | 0.07 |
+| LSQB 9: open triangles | 347 | 210.0 (274.2) | over 20 s | | |
+| study 1: most followed | 57 | 33.4 (36.2) | 813 | 672.1 (835.2) | 0.05 |
+| study 2: city of the most followed | 10 | 10.5 (11.0) | 1,554 | 1,123.9 (1,578.2) | 0.01 |
+| study 3: youngest cities | 12 | 7.7 (11.8) | 14 | 14.2 (19.2) | 0.54 |
+| study 4: ages by country | 7 | 6.5 (6.9) | 30 | 15.7 (23.1) | 0.42 |
+| study 6: an interest by city | 59 | 6.1 (7.0) | 49 | 43.8 (45.7) | 0.14 |
+| study 8: 2-hop paths | 20 | 25.6 (25.7) | 18 | 22.2 (22.6) | 1.15 |
+| study 9: 2-hop paths with filters | 23 | 29.0 (29.1) | 200 | 210.0 (214.5) | 0.14 |
+| SNB 1: friends with a name | 34 | 17.6 (18.6) | 74 | 58.0 (76.2) | 0.30 |
+| SNB 2: recent messages of friends | 78 | 8.1 (14.4) | 152 | 111.5 (111.6) | 0.07 |
+| SNB 4: new topics | 58 | 32.8 (121.4) | 114 | 90.3 (116.9) | 0.36 |
+| SNB 6: tags that occur together | 47 | 42.5 (49.7) | 799 | 748.2 (751.3) | 0.06 |
+| SNB 7: recent likes | 32 | 4.6 (4.8) | 28 | 25.2 (28.8) | 0.18 |
+| SNB 9: recent messages within 2 hops | 608 | 24.1 (28.5) | 788 | 883.6 (995.6) | 0.03 |
+| SNB 10: recommended friends | 109 | 15.0 (23.4) | 440 | 456.2 (459.6) | 0.03 |
+| SNB 13: a shortest path | 3 | 1.9 (2.0) | 14 | 14.6 (15.0) | 0.13 |

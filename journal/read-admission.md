@@ -151,3 +151,39 @@ those of affinity alone and one of the default did not recover in time, so this 
 - Senders reported the read that triggered their report as pending. With 400 senders and a limit below 2,700/s that looked like a backlog, and the limit never rose again.
   This is fixed (`the_limit_recovers_although_each_sender_has_few_reads`, which was not run against the old code).
 - Exports were not measured. They use the same paced load as forks.
+
+## Figures of earlier releases
+
+† marks release 0.1.0, and `8d270e4` preceded 0.2.0. The other builds preceded release `88436a9`, in which a read of a cached, stated version took no store round trip.
+[Machines](benchmark-workloads.md#figures-of-earlier-releases) S, L and C are described with the other earlier figures.
+
+### Reads
+
+| Case | Target | Result | Machine and command |
+|---|---|---|---|
+| Latest version, one row, through 400 servers | p50 30, p99 55 ms | **23, 44 ms**‡; `s3-measured` 30, 53 ms‡ | S `reads --servers 400` |
+| Under 100 commits/s on `s3-measured`; through 2,000 servers | The same | 31, 77 ms‡; 25, 82 ms‡: **missed** | The first runs under [Other commit loads](commit-tail.md#other-commit-loads) |
+| The same on several machines | The same | 37, 58 ms‡: **missed** | C |
+| Stated version, one row, one thread, 2,000/s | p99 2 ms | p50 23, 23, 23 ms; p99 41, 43, 43 ms: **missed**, since each read checks the head. `88436a9` has a p99 of 1.2, 1.3, 1.8 ms | L, at `8d270e4`: `reads --stated-version --servers 1 --server-threads 1 --commit-rate 0 --rate 2000 --duration 5` |
+| Stated version, 100 edges, Zipf keys, without the check of the head | p99 2 ms at 20,000/s per core | 1.3, 1.6 and 4.0 ms† at 20,000/s, with 0.6 cores. The [response cache](../docs/operations.md#response-cache) holds all these pages | S `reads --stated-version --servers 1 --server-threads 1 --commit-rate 0 --isolate-servers --http1 --kind page --rate N` |
+| The same, no request repeats | The same | 12,000 to 13,400/s† per core: **missed**. The socket and HTTP take 30 of the 50 µs that the target allows | The same, with `--distinct-requests` |
+| New process, 960 M rows, under commits | First answer 1 s; cold key p99 400 ms | 340 ms† (p99); 137 ms† | L `cold-start --scale 1 --starts 100` |
+
+### Many reads beside commits
+
+The targets are 30,000 reads/s beside 1,000 commits/s, with a p99 of 100 ms for cheap reads and 1.25 times the commit p99 without reads. They are **missed**.
+1% of the reads are old versions, and 0.5% are queries of 50 ms. The command is `read-mix --scale 0.01 --rate 1000 --old-versions 30000`, and
+[`read-admission.md`](read-admission.md) has each run.
+
+| Machines | Offered reads/s | Commit p99, ms | Cheap reads' p99, ms |
+|---|--:|--:|--:|
+| C | 0 | 146 | |
+| | 14,000 | 146 | 85 to 122 |
+| | 30,000 at once | 389, then 268 | Seconds; 35 to 74% are refused |
+| C with 8 cores each | 0 | 149 | |
+| | 24,000 | 155 | 93 to 104 |
+| | 30,000 | 167 to 188 | 120 to 340 |
+
+Eight machines of 4 cores first refuse at 9,000 reads/s. If all servers start at once under heavy reads, reads can be [refused for over 10 s](bug-probes-of-dead-members-collapse-reads.md).
+
+With 1,500 branches, of which 300 are active, the largest of four servers peaks at 925 MiB (S, `active-branches --servers 4 --server-threads 2 --duration 40`).

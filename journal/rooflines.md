@@ -126,7 +126,7 @@ the check and 3 G, 203 ms and 365 ms, plus the start of the process. Under 0.5 M
 size. A later cold key takes 2 to 4 G with its head read: 44 to 94 ms at p50, and 117 to 188 ms at p99.
 A read that is forwarded to the committer skips the gets that the committer has cached.
 
-## [Branches, loads and compaction](../docs/performance.md#branches-loads-and-compaction)
+## [Branches, loads and compaction](benchmark-workloads.md#branches-loads-and-compaction)
 
 **A fork.** The pin is a commit on the source (2 P). Meanwhile the new branch's head is read and
 created, and the source's memtables are written (G + 2 P). Then the fork commits (2 P). Compare with

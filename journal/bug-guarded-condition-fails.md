@@ -20,7 +20,8 @@ what is only assumed of variables and of mixed types, so its error can still esc
 
 **Open.** A model tester of these fixes found three more forms, each an error and never a wrong row. The assumed types are cleared inside a subquery too, so its own pattern defers nothing for them.
 A value whose type varies by `coalesce`, `CASE` or a subscript is not marked as mixed. A division by a constant counts as infallible, but -1 can overflow. No fix was tried. The static types do not tell
-`coalesce(d.size, 0)` from `coalesce(d.name, d.id)`, and marking both would stop batches from reordering the joins of common queries.
+`coalesce(d.size, 0)` from `coalesce(d.name, d.id)`, and marking both would stop batches from reordering the joins of common queries. A model tester of the clients found a fourth: `take_element_filters` moves an `all` or `none`
+over a path into the traversal without deferring its errors. Deferral would have to keep the path's slot, which that step releases.
 
 **Cost.** A deferred condition is evaluated again for each match. A fallible subquery that is written after a condition on a later node runs for each match of that node.
 

@@ -141,6 +141,18 @@ async def test_error_that_no_column_type_shows_is_guarded(cluster, pattern, cond
     check_behavior(response.body.get("rows") == [[1]], response.body)
 
 
+@pytest.mark.known_issue
+async def test_condition_on_the_edges_of_a_path_is_guarded(cluster):
+    server = await create_directories(cluster)
+    condition = "all(e IN edges WHERE 6 / (2 - endNode(e).id) > 1)"
+    condition = f"coalesce({condition})" if cluster.is_control else condition
+    query = (
+        f"MATCH (:Directory {{id: 2}})-[edges*1..2]->(f) WHERE f.is_dated AND {condition} {COUNT}"
+    )
+    response = await server.send_request("POST", "/v1/query", query=query)
+    check_behavior(response.body.get("rows") == [[1]], response.body)
+
+
 async def check_guard(cluster, column_type, value, conditions):
     """Only one of a note with `value` and a score of 1 meets the first of `conditions`."""
     server = await create_directories(cluster)

@@ -340,6 +340,10 @@ async fn a_full_disk_for_the_output_hides_no_effect() {
     let mut query = create_local_command(&["query", "MATCH (p:Package) RETURN count(p)", "--json"]);
     assert_eq!(run_command(&mut query, "").await.into_json()["rows"], json!([[1]]));
 
+    let mut export = create_local_command(&["export", "--table", "Package", "--format", "jsonl"]);
+    export.arg("-").stdout(open_full_device()).stderr(Stdio::null());
+    assert_eq!(export.status().await.unwrap().code(), Some(1));
+
     // The export has a note on the escaped value.
     let mut export = create_local_command(&["export", "--format", "csv"]);
     export.arg(directory.path().join("export")).stdout(Stdio::null()).stderr(open_full_device());

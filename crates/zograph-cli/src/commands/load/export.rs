@@ -233,10 +233,11 @@ pub(super) async fn run_export(
         let options = WriteOptions { format, escape_formulas, exact_text };
         let request =
             ExportRequest { branch: branch.clone(), version, table: name.to_owned(), options };
-        let summary = match client.open_local_database(IfMissing::Fail).await? {
-            Some(database) => database.export_table(request, file).await?,
-            None => export_through_server(client, schema.get_table(name)?, request, file).await?,
+        let result = match client.open_local_database(IfMissing::Fail).await? {
+            Some(database) => database.export_table(request, file).await,
+            None => export_through_server(client, schema.get_table(name)?, request, file).await,
         };
+        let summary = result.map_err(convert_export_error)?;
         report_escapes(&summary);
         anyhow::Ok(summary)
     };
@@ -244,15 +245,7 @@ pub(super) async fn run_export(
         let [definition] = &definitions[..] else {
             return Err(reject_request("stdout takes exactly one --table".to_owned()));
         };
-        // The exporter reports a failed write only as text, and a closed stdout has its own exit code.
-        let result = export_table(&definition.table, Box::new(io::stdout())).await;
-        let is_closed = |error: &anyhow::Error| error.to_string().contains("Broken pipe");
-        return match result {
-            Err(error) if is_closed(&error) => {
-                Err(io::Error::from(io::ErrorKind::BrokenPipe).into())
-            }
-            result => result.map(drop),
-        };
+        return export_table(&definition.table, Box::new(io::stdout())).await.map(drop);
     }
 
     fs::create_dir_all(&directory)
@@ -295,6 +288,18 @@ pub(super) async fn run_export(
             escape_controls(&directory.display().to_string())
         )
     })
+}
+
+/// The exporter reports a failed write of its output as `unavailable`, with the cause only as text.
+/// That is no error of the database, and a closed stdout has its own exit code.
+fn convert_export_error(error: Error) -> anyhow::Error {
+    match error.message.strip_prefix("cannot write the export") {
+        Some(cause) if cause.contains("Broken pipe") => {
+            io::Error::from(io::ErrorKind::BrokenPipe).into()
+        }
+        Some(_) => anyhow::anyhow!(error.message),
+        None => error.into(),
+    }
 }
 
 /// Returns a file name for each table, without its extension. The names differ in more than case.

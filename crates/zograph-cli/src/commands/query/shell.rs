@@ -306,6 +306,9 @@ impl Shell<'_> {
                 (template.branch, template.version, template.tag) = (branch.to_owned(), None, None)
             }
             (":parameter" | ":param", assignment) => {
+                if assignment.split_once('=').is_some_and(|(_, value)| value.starts_with('>')) {
+                    bail!("expected NAME=VALUE, not `=>`; quote a string that starts with `>`");
+                }
                 let (name, value) = parse_parameter(assignment)?;
                 *template = std::mem::take(template).with_parameter(&name, value);
             }

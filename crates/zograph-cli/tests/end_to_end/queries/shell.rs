@@ -107,6 +107,16 @@ async fn a_pasted_command_ends_with_its_line() {
 }
 
 #[tokio::test]
+async fn a_parameter_with_an_arrow_is_refused() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    terminal.send_keys(":param path=\">a=>b\"\r:param path => 'c'\r").await;
+    terminal.send_keys("CREATE (:File {path: $path});\rRETURN 'end' + 'ed';\r").await;
+    let output = terminal.read_until("ended").await;
+    assert_eq!(list_paths(&cluster).await, json!([[">a=>b"]]));
+    assert!(output.contains("expected NAME=VALUE"), "{output}");
+}
+
+#[tokio::test]
 async fn an_interrupt_during_output_discards_the_remaining_input() {
     let (cluster, mut terminal) = start_shell_with_table().await;
     // The result is larger than the buffer of the terminal, so printing it waits for the test.

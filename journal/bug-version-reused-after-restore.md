@@ -23,11 +23,15 @@ times can be out of order, and a collector releases pins.
 A cursor of `88436a9` holds only a version and the database's ID. It can have named only a commit of format 1 or 2, so it is refused if the intent
 of that version has format 3.
 
-**What remains.** Such a fork, if the restore and the replacing commit followed it within 10 s. And such a cursor, if the replacing commit has an earlier
+**Second fix.** That missed a replacing commit within 10 s of the fork. But no release's collector gives up the pin of a retained commit, or that of a branch's latest
+ancestor in an existing branch or a retained version. If such a pin is missing, the source has been restored, so any later time suffices. Only the fork's own pin counts then.
+
+**What remains.** Such a fork, if the replacing commit has no later time, because the store's clock stepped back or `88436a9` dated the fork in the future. A restore
+to just after the commit, which loses only the pin and must merge, leaves the same pins, lineage and order of times. Refusing on the missing pin alone would refuse that fork too.
+Only a comparison of all rows with the fork's first version could tell them apart, while that is retained; it was not built. The 10 s still apply where a collector may have released the pin: to
+an ancestor that came through a third branch whose version has expired, or to an earlier version of the holder. And such a cursor, if the replacing commit has an earlier
 format too: it has the same bytes for both commits, so accepting the right one means accepting the other. For a cursor of 0.1.0 inside a commit, only the
 commit before is checked.
-
-**Possible fix for the fork, not tried.** Every release keeps a pin while the fork or merge that took it is retained. Until then a missing pin needs no tolerance of 10 s.
 
 Refusing every cursor without an ID was tried. It fails `a_cursor_from_before_the_upgrade_stays_valid`: the upgrade promises that feed cursors stay valid, and a
 reader that starts again from its last version skips the same commit.
@@ -36,6 +40,6 @@ reader that starts again from its last version skips the same commit.
 
 **Tests.** `a_cursor_of_a_lost_history_is_refused`, `a_branch_that_descends_from_a_lost_commit_is_neither_merged_nor_compared`,
 `a_conflict_cursor_of_a_lost_history_is_refused`, `test_fork_of_earlier_release_does_not_overwrite_restored_source`,
-`test_feed_cursor_of_earlier_release_skips_no_commit_after_restore`.
+`test_fork_of_earlier_release_notices_immediate_restore`, `test_feed_cursor_of_earlier_release_skips_no_commit_after_restore`.
 
-**Expected to fail.** `test_fork_of_earlier_release_notices_immediate_restore`, `test_feed_cursor_skips_no_commit_that_earlier_release_wrote_after_restore`.
+**Expected to fail.** `test_fork_of_earlier_release_notices_restore_with_earlier_clock`, `test_feed_cursor_skips_no_commit_that_earlier_release_wrote_after_restore`.

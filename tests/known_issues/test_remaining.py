@@ -4,6 +4,8 @@ fixtures/format-2/write.sh describes the database that commit 88436a9 wrote.
 """
 
 import asyncio
+import datetime
+import email.utils
 import json
 import re
 import shutil
@@ -11,7 +13,14 @@ from pathlib import Path
 
 import pytest
 
-from support import REPOSITORY, check_behavior, create_table, create_upsert, require_status
+from support import (
+    REPOSITORY,
+    STORE_URL,
+    check_behavior,
+    create_table,
+    create_upsert,
+    require_status,
+)
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/format-2"
 RESTORED_FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures/format-2-restored"
@@ -144,7 +153,10 @@ async def test_fork_of_earlier_release_does_not_overwrite_restored_source(cluste
     store_directory = copy_fixture(cluster)
     if not cluster.is_control:
         shutil.copytree(FIXTURE_DIRECTORY / "earlier-copy", store_directory, dirs_exist_ok=True)
-    server = await cluster.start_server(store_url=store_directory)
+    await check_merge_keeps_new_commit(await cluster.start_server(store_url=store_directory))
+
+
+async def check_merge_keeps_new_commit(server):
     await server.commit_mutations(create_upsert("Item", 1, text="main"))
     response = await server.send_request("POST", "/v1/merge", source="feature", write_id="merge")
     query = "MATCH (item:Item {id: 1}) RETURN item.text"
@@ -172,7 +184,6 @@ async def serve_restored_fixture(cluster):
     return await cluster.start_server(store_url=store_directory)
 
 
-@pytest.mark.known_issue
 @pytest.mark.parametrize("is_expired", [False, True])
 async def test_fork_of_earlier_release_notices_immediate_restore(cluster, is_expired):
     """The commit that replaced the fork's source version followed the fork within 10 s."""
@@ -184,6 +195,28 @@ async def test_fork_of_earlier_release_notices_immediate_restore(cluster, is_exp
     query = "MATCH (item:Item {id: 1}) RETURN item.text"
     rows = (await server.require_success("POST", "/v1/query", query=query))["rows"]
     check_behavior(rows == [["main"]], f"main has {rows} after a merge with {response}")
+
+
+@pytest.mark.known_issue
+async def test_fork_of_earlier_release_notices_restore_with_earlier_clock(cluster):
+    """The store's clock has stepped back, so the replacing commit seems to precede the fork."""
+    emulator, objects = await cluster.start_emulator(), {}
+    for directory in (FIXTURE_DIRECTORY / "store", FIXTURE_DIRECTORY / "earlier-copy"):
+        for path in filter(Path.is_file, directory.rglob("*")):
+            objects[f"/zograph/database/{path.relative_to(directory)}"] = path.read_bytes()
+    await restore_objects(emulator, objects)
+    await cluster.require_command("upgrade", "--store", STORE_URL)
+    offset = datetime.timedelta(days=0 if cluster.is_control else 30 * 365)
+
+    async def subtract_offset(request):
+        response = await emulator.forward_request(request)
+        for name in filter(response.headers.__contains__, ("Date", "Last-Modified")):
+            time = email.utils.parsedate_to_datetime(response.headers[name]) - offset
+            response.headers[name] = email.utils.format_datetime(time, usegmt=True)
+        return response
+
+    server = await cluster.start_server(store_port=await cluster.start_proxy(subtract_offset))
+    await check_merge_keeps_new_commit(server)
 
 
 @pytest.mark.known_issue

@@ -11,7 +11,9 @@ use zograph_store::boxed_future;
 use zograph_table::{KeyRange, ScanOptions};
 
 use super::decode_stored;
-use super::lineage::{ANCESTOR_PREFIX, AncestorScanner, AncestorUpdate, Incarnation, LINEAGE_TREE};
+use super::lineage::{
+    ANCESTOR_PREFIX, AncestorScanner, AncestorUpdate, Incarnation, LINEAGE_TREE, Lineage,
+};
 use super::state::State;
 use super::table_ancestry::find_table_ancestor;
 use crate::Database;
@@ -283,7 +285,8 @@ impl Database {
 
     /// For a `version` of `source` that `state` has had without an ID since `since_version`, returns it if it
     /// is missing, or later than the fork or merge which added it. Times alone can be wrong, so the pin that
-    /// such a commit takes on that version must be missing too.
+    /// such a commit takes on that version must be missing too. If a collector may have released that pin,
+    /// the times must differ by over [`MAX_CLOCK_SKEW_MS`].
     #[boxed_future]
     async fn find_lost_ancestor(
         &self,
@@ -304,7 +307,11 @@ impl Database {
         )?;
         // A third branch that has passed the ancestor on has had it for longer, and may have its ID.
         let commit = describe_commit(name, descendant_entry.clone())?;
-        if let Some((branch, origin_version)) = commit.source.zip(commit.source_version)
+        let origin = commit.source.zip(commit.source_version);
+        // Release 0.1.0 did not keep the pin of a name on its own earlier incarnation.
+        let has_taken_pin =
+            *name != source.branch && origin == Some((source.branch.clone(), version));
+        if let Some((branch, origin_version)) = origin
             && branch != source.branch
         {
             match self.open_revision(&Revision { branch, version: origin_version }).await {
@@ -325,17 +332,42 @@ impl Database {
                 _ => {}
             }
         }
-        if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
+        if entry.time_ms <= descendant_entry.time_ms {
             return Ok(None);
         }
-        let list_pins = |snapshot: Snapshot| async move { snapshot.list_all_pins().await };
-        let pins = branch.read_system_trees(list_pins).await?;
-        for pin in pins.iter().filter(|pin| pin.version == version) {
-            if let PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } =
-                &pin.holder
-                && (*name == state.revision.branch
-                    || AncestorScanner::for_branch(&state.snapshot, name).next().await?.is_some())
-            {
+        let read_pins = |snapshot: Snapshot| async move {
+            let is_current = snapshot.is_live()
+                && Lineage::read_snapshot(&snapshot).await?.created_version
+                    == source.created_version;
+            let is_retained = version >= snapshot.get_control().bounds.min_version;
+            Ok((snapshot.list_all_pins().await?, is_current || is_retained))
+        };
+        let (pins, is_source_kept) = branch.read_system_trees(read_pins).await?;
+        let holders = Vec::from_iter(pins.iter().filter_map(|pin| match &pin.holder {
+            PinHolder::Branch { name, .. } | PinHolder::BranchFiles { name, .. } => {
+                (pin.version == version).then_some(name)
+            }
+            PinHolder::User | PinHolder::Tag { .. } => None,
+        }));
+        if holders.contains(&name) {
+            return Ok(None);
+        }
+        // No collector releases the pin of a retained commit, or that of a branch's latest ancestor. The
+        // holder is read after the pins, so it shows any change that has allowed a release.
+        let needs_pin = |snapshot: Snapshot| async move {
+            let latest = source.find_ancestor(&snapshot).await?.filter(|_| snapshot.is_live());
+            let is_latest =
+                latest.is_some_and(|it| (it.0.version, it.1) == (version, since_version));
+            Ok(since_version > snapshot.get_control().bounds.min_version
+                || (is_latest && is_source_kept))
+        };
+        if has_taken_pin && descendant.read_system_trees(needs_pin).await? {
+            return Ok(Some(version));
+        } else if entry.time_ms <= descendant_entry.time_ms + MAX_CLOCK_SKEW_MS {
+            return Ok(None);
+        }
+        for holder in holders {
+            if AncestorScanner::for_branch(&state.snapshot, holder).next().await?.is_some() {
                 return Ok(None);
             }
         }

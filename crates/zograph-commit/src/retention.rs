@@ -13,8 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use zograph_store::{StoreError, boxed_future};
 
-use crate::context::MAX_PUBLICATION_DELAY_MS;
-use crate::format::{Bounds, Head, LOG_TREE, LogEntry, SETTING_TREE, decode_row};
+use crate::format::{Bounds, Head, LOG_TREE, LogEntry, Role, SETTING_TREE, decode_row};
 use crate::name_catalog::NameSelection;
 use crate::operations::{Change, ExpiryOperation, MaintenanceOperation, RETENTION_KEY, Request};
 use crate::peer::{PeerRequest, PeerResponse};
@@ -31,6 +30,8 @@ const COMMIT_TIME_LAG_MS: u64 = 1000;
 
 /// A read holds its permit while it waits for a commit.
 const MAX_PUBLICATION_WAIT: Duration = Duration::from_secs(1);
+/// The time for a request through the store, or for the takeover that it causes.
+const MAX_TAKEOVER_WAIT: Duration = Duration::from_secs(5);
 
 const MAX_CONCURRENT_HEADS: usize = 256;
 
@@ -80,29 +81,45 @@ impl Branch {
         }
     }
 
-    /// Asks the committer for [`has_unpublished_commit`](Self::has_unpublished_commit). Only a swap could
-    /// exclude the commits of one that does not answer, and a read must not write.
+    /// Asks the committer for [`has_unpublished_commit`](Self::has_unpublished_commit). Only a swap can
+    /// exclude the commits of one that does not answer, so a request without an effect is sent then.
     async fn expects_commit(&self, time_ms: u64) -> Result<bool> {
         let peers = &self.0.peers;
         let stored = self.read_head().await?;
         let Some(stored) = stored.filter(|it| it.head.state.time_ms <= time_ms) else {
             return Ok(false);
         };
-        if !peers.has_remote_committer(&stored.head) {
+        let head = &stored.head;
+        if peers.has_remote_committer(head) {
+            let call = peers.call_committer(head, PeerRequest::FindUnpublishedCommit { time_ms });
+            match timeout(MAX_PUBLICATION_WAIT, call).await {
+                Ok(Some(Ok(PeerResponse::Busy))) => return Ok(true),
+                Ok(Some(Ok(PeerResponse::Acknowledged))) => return Ok(false),
+                _ => {}
+            }
+        } else if matches!(head.role, Role::Vacant { .. })
+            || self.0.router.role.find_committer(head.epoch).await.is_some()
+        {
             return self.has_unpublished_commit(time_ms).await;
         }
-        let call =
-            peers.call_committer(&stored.head, PeerRequest::FindUnpublishedCommit { time_ms });
-        let response = timeout(peers.get_peer_read_timeout(), call).await;
-        Ok(matches!(response, Ok(Some(Ok(PeerResponse::Busy)))))
+        let cause = match timeout(MAX_TAKEOVER_WAIT, self.replace_silent_committer()).await {
+            Ok(Ok(())) => return Ok(false),
+            Ok(Err(error)) => error.message,
+            Err(_) => format!("no answer within {MAX_TAKEOVER_WAIT:?}"),
+        };
+        let message = format!(
+            "the committer of branch {:?} may have a commit from before the requested time: {cause}",
+            self.name().as_str()
+        );
+        Err(Error::new(ErrorCode::Unavailable, message))
     }
 
     /// Waits for the commits with a time of at most `time_ms`, whose publication a slow store can delay.
+    /// That delay has no bound, since the swap of a paused committer can be applied until a takeover.
     async fn wait_for_earlier_commits(&self, time_ms: u64) -> Result<()> {
         let (start, now_ms) = (Instant::now(), self.store().estimate_max_clock_ms());
-        let is_recent = (COMMIT_TIME_LAG_MS..MAX_PUBLICATION_DELAY_MS)
-            .contains(&now_ms.saturating_sub(time_ms));
-        while is_recent && self.expects_commit(time_ms).await? {
+        let is_past = now_ms.saturating_sub(time_ms) >= COMMIT_TIME_LAG_MS;
+        while is_past && self.expects_commit(time_ms).await? {
             if start.elapsed() >= MAX_PUBLICATION_WAIT {
                 let message = format!(
                     "branch {:?} has yet to publish a commit from before the requested time",

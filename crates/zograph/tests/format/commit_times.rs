@@ -1,11 +1,13 @@
 //! Commit times and the expiry of idle branches, while the store or a lease delays a commit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value as Json, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use zograph::{Database, ErrorCode, NodeOptions, PayloadEvaluator};
 use zograph_commit::JobRequest;
+use zograph_store::SwapOutcome;
 
 use crate::identity::{IDLE_DELAY, create_database, insert_row, send_call};
 use crate::process::SharedStore;
@@ -21,7 +23,7 @@ async fn create_expiring_branch() -> (SharedStore, Database) {
     create_database(&store, "old").await;
     sleep(IDLE_DELAY).await;
     let options = NodeOptions { address: Some("server".into()), ..NodeOptions::default() };
-    let database = open_database(&store.connect(), std::sync::Arc::new(PayloadEvaluator), options);
+    let database = open_database(&store.connect(), Arc::new(PayloadEvaluator), options);
     let request = json!({"branch": "agent", "idle_timeout_s": IDLE_TIMEOUT.as_secs(),
         "discard_unmerged": true});
     send_call(&database, "create_branch", request).await.unwrap();
@@ -175,11 +177,56 @@ async fn the_version_at_a_past_time_does_not_change_when_a_delayed_commit_is_pub
     }
 }
 
-/// A known issue: only a write could exclude that commit.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the version has changed")]
 async fn the_version_at_a_past_time_does_not_change_without_a_route_to_the_committer() {
-    find_version_beside_delayed_commit(2, 2500).await;
+    assert_eq!(find_version_beside_delayed_commit(2, 2500).await, None);
+    assert_eq!(find_version_beside_delayed_commit(2, 9000).await, Some(ErrorCode::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_version_at_a_past_time_does_not_change_after_its_committer_has_stopped() {
+    // A takeover publishes the intent after the first delay, and only a late swap after the second.
+    for (delay_s, added_version_count) in [(3, 1), (600, 0)] {
+        let (store, _) = create_expiring_branch().await;
+        sleep(IDLE_DELAY).await;
+        // It claims the role and stores the intent, and its swap is never applied.
+        let connection = store.connect_until_write(2);
+        let stopped = open_database(&connection, Arc::new(PayloadEvaluator), <_>::default());
+        timeout(Duration::from_secs(1), insert_row(&stopped, "main", "late")).await.unwrap_err();
+        let time_ms = connection.runtime().read_wall_clock_ms();
+        sleep(Duration::from_secs(delay_s)).await;
+        let reader = store.start_process();
+        let branch = reader.node().get_branch("main").unwrap();
+        let old = branch.read_head().await.unwrap().unwrap();
+        let version = branch.find_version_at(time_ms).await.unwrap();
+        assert_eq!(version, old.head.state.version + added_version_count);
+        let late_swap =
+            store.connect().swap("heads/main", old.bytes.clone(), Some(&old.etag)).await;
+        assert!(matches!(late_swap, SwapOutcome::Rejected), "the late swap can still be applied");
+        insert_row(&reader, "main", "next").await.unwrap();
+        assert_eq!(branch.find_version_at(time_ms).await, Ok(version), "the version has changed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_at_a_recent_time_writes_only_if_it_cannot_ask_the_committer() {
+    let (store, _) = create_expiring_branch().await;
+    sleep(IDLE_DELAY).await;
+    let [committer, peer] = connect_processes(&store, &store);
+    let version = insert_row(&committer, "main", "first").await.unwrap()["version"].as_u64();
+    let time_ms = committer.store().runtime().read_wall_clock_ms() + 500;
+    let find_version = async |reader: &Database| {
+        let objects = store.copy_objects();
+        let result = reader.node().get_branch("main").unwrap().find_version_at(time_ms).await;
+        assert_eq!(result.ok(), version);
+        let is_unchanged = |key: &str| store.copy_objects()[key] == objects[key];
+        is_unchanged("heads/main")
+    };
+    sleep(Duration::from_secs(2)).await;
+    assert!(find_version(&peer).await, "a peer of the committer has written");
+    find_version(&store.start_process()).await;
+    sleep(IDLE_DELAY).await;
+    assert!(find_version(&store.start_process()).await, "a branch without a committer was written");
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,11 +8,15 @@
 
 **Fix.** A collection or backup that finds the catalog outdated first pins the latest ancestor in `main` of every branch, unless that commit is lost.
 
-**What remains.** The witnesses of the catalog reveal only a restore of `main`, and only if it lost the creation of a branch. Finding every lost pin means that each
-collection, even of one branch, reads the lineage of all others; that was not tried.
+**Second fix.** The witnesses of the catalog reveal only a restore of `main`, and only if it lost the creation of a branch. So before a collection first expires a version of an
+existing branch, it reads the creation and the latest merges of every existing branch, and pins each source version that lacks the pin. No collector releases such a pin while its version is retained.
 
-**Cost.** After such a restore, one read of the state of every branch.
+**What remains.** A lost pin is not restored if its source or its holder has been deleted, or if a partial merge took it. That needs the log of every deleted branch, and of all merges into `main`; it was not tried.
+The merge is refused, and no row is lost.
 
-**Test.** `a_fork_whose_pin_a_restore_of_main_has_lost_keeps_its_merge_base`.
+**Cost.** A collection that expires a version reads the lineage of every existing branch once, also `gc --branch`. If the store fails such a read, it expires no version of an existing branch.
 
-**Expected to fail.** `a_fork_whose_pin_a_restore_of_another_branch_has_lost_keeps_its_merge_base`.
+**Tests.** `a_fork_whose_pin_a_restore_of_main_has_lost_keeps_its_merge_base`, `a_fork_whose_pin_a_restore_of_another_branch_has_lost_keeps_its_merge_base`,
+`a_merge_whose_pin_a_restore_has_lost_keeps_its_merge_base`.
+
+**Expected to fail.** `a_fork_whose_pin_a_restore_has_lost_keeps_its_merge_base_in_a_deleted_branch`.

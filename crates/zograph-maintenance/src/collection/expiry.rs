@@ -79,6 +79,12 @@ impl Collector {
         if self.options.dry_run {
             self.state.lock().planned_bounds.insert(branch.name().owner(), bounds);
         } else if bounds != roots.bounds {
+            if roots.snapshot.is_live() && bounds.min_version > roots.bounds.min_version.max(1) {
+                self.pin_restoration
+                    .get_or_init(|| self.policy.restore_lost_pins())
+                    .await
+                    .clone()?;
+            }
             let Some(raised) = self.node.raise_bounds(branch, bounds, retention).await? else {
                 return Ok(false);
             };

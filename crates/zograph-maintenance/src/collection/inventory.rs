@@ -22,6 +22,9 @@ pub trait PinPolicy: Send + Sync {
     /// Pins the versions of `main` that other branches need, after a restore of `main` has lost pins.
     async fn restore_pins_on_main(&self) -> Result<()>;
 
+    /// Creates the pins of forks and merges again that a restore of their source has lost.
+    async fn restore_lost_pins(&self) -> Result<()>;
+
     /// Whether the commit `entry` can have taken runs only from a source that it has pinned, and not
     /// from an earlier version of its own branch.
     fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool>;

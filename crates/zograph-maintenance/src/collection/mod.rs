@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use zograph_commit::format::{Bounds, LogState, NameEntry, NameState, StoredHead};
 use zograph_commit::maintenance::NameSelection;
 use zograph_commit::{
@@ -106,6 +106,8 @@ pub struct Collector {
     branch_queue: BranchQueue,
     /// One for each held pin that is being examined or released.
     pin_permits: Semaphore,
+    /// The result of [`PinPolicy::restore_lost_pins`], which precedes the first expiry of a version.
+    pin_restoration: OnceCell<Result<()>>,
 }
 
 /// The version and the position in a head, and when the store wrote that head.
@@ -267,10 +269,20 @@ impl Collector {
         policy: Arc<dyn PinPolicy>,
     ) -> Result<Self> {
         let now_ms = node.store().read_clock_ms().await?;
-        let (state, branch_queue) = Default::default();
+        let (state, branch_queue, pin_restoration) = Default::default();
         let pin_permits = Semaphore::new(MAX_CONCURRENT_RELEASES);
         let reached_files = Mutex::new(Arc::new(ReachedFiles::new(node.clone())));
-        Ok(Self { node, options, policy, now_ms, state, reached_files, branch_queue, pin_permits })
+        Ok(Self {
+            node,
+            options,
+            policy,
+            now_ms,
+            state,
+            reached_files,
+            branch_queue,
+            pin_permits,
+            pin_restoration,
+        })
     }
 
     /// Makes later sweeps read the reached files again, because branches may have lost roots.

@@ -62,6 +62,10 @@ impl PinPolicy for Database {
         lost_pins::restore_pins(self).await
     }
 
+    async fn restore_lost_pins(&self) -> Result<()> {
+        lost_pins::restore_direct_pins(self).await
+    }
+
     fn is_fork_or_merge(&self, entry: &LogEntry) -> Result<bool> {
         let (kind, _) = CommitDetails::decode_attachment(entry)?;
         Ok(matches!(kind, CommitKind::CreateBranch | CommitKind::Merge))

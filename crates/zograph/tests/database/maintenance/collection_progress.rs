@@ -28,6 +28,10 @@ impl PinPolicy for CountingPolicy {
         self.database.restore_pins_on_main().await
     }
 
+    async fn restore_lost_pins(&self) -> Result<()> {
+        self.database.restore_lost_pins().await
+    }
+
     async fn list_unneeded_pins(&self, inventory: &Inventory) -> Result<BTreeSet<u64>> {
         self.database.list_unneeded_pins(inventory).await
     }

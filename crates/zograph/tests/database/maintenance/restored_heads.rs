@@ -184,9 +184,7 @@ async fn a_fork_whose_pin_a_restore_of_main_has_lost_keeps_its_merge_base() {
     }
 }
 
-/// A known issue: no witness reveals the restore of another head.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "cannot read the merge base")]
 async fn a_fork_whose_pin_a_restore_of_another_branch_has_lost_keeps_its_merge_base() {
     let cluster = lose_pin_of_fork("parent", false).await;
     let process = cluster.start_process();
@@ -196,6 +194,41 @@ async fn a_fork_whose_pin_a_restore_of_another_branch_has_lost_keeps_its_merge_b
         process.collect_all().await;
     }
     cluster.start_process().merge("work", "parent", "fail").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_merge_whose_pin_a_restore_has_lost_keeps_its_merge_base() {
+    for all_branches in [true, false] {
+        let (cluster, writer) = Cluster::create(1).await;
+        writer.fork("work", "main").await;
+        writer.commit("work", json!([upsert_file("own", 1)])).await;
+        writer.commit_fragment("main", upsert_files("f", 20, 1)).await;
+        cluster.advance_time(Duration::ZERO).await;
+        let (key, head) = read_head(&cluster, "main").await;
+        writer.merge("main", "work", "fail").await.unwrap();
+        cluster.advance_time(Duration::ZERO).await;
+        cluster.objects.put(&key, head).await.unwrap();
+        replace_and_collect_files(&cluster, "main", json!({"all_branches": all_branches})).await;
+        let process = cluster.start_process();
+        process.merge("work", "main", "fail").await.unwrap();
+        process.delete_branch("work").await;
+        replace_and_collect_files(&cluster, "main", json!({"all_branches": true})).await;
+        let (_, main) = process.get_branch("main").read_state().await.unwrap();
+        assert_eq!(main.list_all_pins().await.unwrap(), []);
+        cluster.assert_undamaged().await;
+    }
+}
+
+/// A known issue: lost pins are restored only between existing branches.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "cannot read the merge base")]
+async fn a_fork_whose_pin_a_restore_has_lost_keeps_its_merge_base_in_a_deleted_branch() {
+    let cluster = lose_pin_of_fork("parent", false).await;
+    let process = cluster.start_process();
+    process.commit_fragment("parent", upsert_files("f", 20, 2)).await;
+    process.fork("sibling", "parent").await;
+    replace_and_collect_files(&cluster, "parent", json!({"all_branches": true})).await;
+    cluster.start_process().merge("work", "sibling", "fail").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -431,6 +431,7 @@ impl Branch {
                 // The status of a change is `committed` without the fence that a committer adds to it.
                 return Ok((!has_effect || receipt.version > 0).then_some(Ok(receipt)));
             }
+            // The caller of a write that exceeds a limit decides whether a job may make it instead.
             let refusal = result.await.err().filter(|error| {
                 matches!(
                     error.code,
@@ -441,7 +442,7 @@ impl Branch {
                         | LimitExceeded
                         | NotFound
                         | VersionExpired
-                ) && !error.needs_new_plan()
+                ) && (!error.needs_new_plan() || error.code == LimitExceeded)
             });
             Ok(find_replay(&self.0.scope, request, &transaction).await?.or(refusal.map(Err)))
         };

@@ -112,6 +112,18 @@ impl Database {
         .await
     }
 
+    /// Fails if the database is a backup that has decided `write`, whose pin or fence would detach it.
+    /// The caller replays the write instead.
+    pub(super) async fn refuse_decided_write_in_backup(&self, write: &WriteOptions) -> Result<()> {
+        let target = self.get_branch(&write.branch)?;
+        if target.is_in_backup()
+            && let Ok(Some(_)) = target.find_write(write.get_write_id()).await
+        {
+            return Err(Error::new(ErrorCode::Conflict, "the write ID is already decided"));
+        }
+        Ok(())
+    }
+
     /// Calls `create_pin` with `source`, a new ID and the write `holder`.
     pub(super) async fn create_source_pin<T, F: Future<Output = Result<(Pin, T)>>>(
         &self,
@@ -119,13 +131,7 @@ impl Database {
         holder: &WriteOptions,
         create_pin: impl FnOnce(Branch, String, PinHolder) -> F,
     ) -> Result<(SourcePin, T)> {
-        let target = self.get_branch(&holder.branch)?;
-        if target.is_in_backup()
-            && let Ok(Some(_)) = target.find_write(holder.get_write_id()).await
-        {
-            // The caller replays the write instead. A pin would be a write to the backup.
-            return Err(Error::new(ErrorCode::Conflict, "the write ID is already decided"));
-        }
+        self.refuse_decided_write_in_backup(holder).await?;
         let id = format!("branch/{}", self.generate_write_id());
         let holder = PinHolder::Branch {
             name: holder.branch.clone(),

@@ -95,7 +95,7 @@ impl Database {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let payload = match self.prepare_deletion(&branch, expected_version, targets).await {
+            let payload = match self.prepare_deletion(&options, expected_version, targets).await {
                 Ok(payload) => payload,
                 Err(error) => {
                     return check_replayed_mode(
@@ -126,10 +126,11 @@ impl Database {
     /// or by the deletion of another branch that counts on this one. See `journal/branch-expiry.md`.
     async fn prepare_deletion(
         &self,
-        branch: &str,
+        options: &WriteOptions,
         expected_version: Option<u64>,
         targets: MergeTargets,
     ) -> Result<Payload> {
+        let branch = options.branch.as_str();
         let (mut expected_fence, mut fenced_names) = (None, BTreeSet::new());
         let request = MergeCheckRequest { branch: branch.to_owned(), expected_version, targets };
         loop {
@@ -139,6 +140,7 @@ impl Database {
                 return Ok(Payload::Delete { expected_version: Some(version), expected_fence });
             }
             if expected_fence.is_none() {
+                self.refuse_decided_write_in_backup(options).await?;
                 expected_fence = Some(self.get_branch(branch)?.read_deletion_fence().await?);
             }
             let raise_fence =

@@ -400,6 +400,48 @@ async fn a_statement_that_is_refused_as_a_job_does_not_write_to_a_backup() {
     assert_eq!(copy.get_file("main", "a").await["size"], 3);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_forbidden_index_build_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let query =
+        "UNWIND range(1, 6000) AS id CREATE (:File {path: $prefix + toString(id), size: id})";
+    for prefix in ["a", "b"] {
+        let request = json!({"query": query, "parameters": {"prefix": prefix}});
+        writer.database.query(parse(request)).await.unwrap();
+    }
+    let (destination, copy) = open_backup(&source).await;
+    let rights = zograph::RowRights { table_patterns: vec!["Note".into()] };
+    let restricted =
+        copy.database.with_author("bot").with_row_rights(move |_| Some(rights.clone()));
+    let create_index = || parse(json!({"query": "CREATE INDEX size_and_path ON File(size, path)"}));
+    assert_error(restricted.query(create_index()).await, ErrorCode::Forbidden, "File");
+    try_backup(&source, &destination).await.expect("the refused build has detached the backup");
+    copy.database.query(create_index()).await.unwrap();
+    assert_error(try_backup(&source, &destination).await, ErrorCode::Conflict, "written to");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replayed_or_refused_checked_deletion_does_not_write_to_a_backup() {
+    let (source, writer) = Cluster::create(1).await;
+    let create_deletion =
+        |write_id: &str| parse(json!({"branch": "work", "force": false, "write_id": write_id}));
+    for name in ["review", "work"] {
+        writer.fork(name, "main").await;
+    }
+    writer.database.delete_branch(create_deletion("deletion")).await.unwrap();
+    writer.fork("work", "main").await;
+    let commit =
+        json!({"branch": "work", "write_id": "commit", "mutations": [upsert_file("a", 1)]});
+    writer.database.commit(parse(commit)).await.unwrap();
+    writer.merge("work", "review", "fail").await.unwrap();
+    let (destination, copy) = open_backup(&source).await;
+    assert!(copy.database.delete_branch(create_deletion("deletion")).await.unwrap().replayed);
+    let outcome = copy.database.delete_branch(create_deletion("commit")).await;
+    assert_error(outcome, ErrorCode::WriteIdReused, "");
+    try_backup(&source, &destination).await.expect("the deletion has detached the backup");
+    assert!(!copy.database.delete_branch(create_deletion("new")).await.unwrap().replayed);
+}
+
 /// A known issue: a stream can be read only once, so it has no dry run.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the refused load has detached the backup")]

@@ -15,7 +15,9 @@ slowly drifting gateway put commit times 1.19 s behind in the test; with exact b
 took 6 s left the offset wrong by that much, so a slow probe is repeated once the store is fast (`an_offset_from_a_slow_probe_is_measured_again`).
 
 **What remains.** Times that `88436a9` has stored in the future stay, and later commits of that branch get the same time until the clock passes it:
-a search by time needs their order. `commit_after_one_that_is_dated_in_the_future_has_the_time_of_the_store` is expected to fail.
+a search by time needs their order. No fix exists: a later commit cannot be both close to the store's clock and not before a time that is a day ahead of it, and both are promised.
+Nor can the stored time be corrected, since the true one was not recorded, and each commit ID in a cursor or lineage is a digest of it.
+`commit_after_one_that_is_dated_in_the_future_has_the_time_of_the_store` is expected to fail.
 
 **Cost.** A put, a get and a delete after each contradiction; none otherwise.
 

@@ -20,7 +20,8 @@ first import (`a_partial_merge_or_a_revert_of_the_first_import_keeps_the_project
 of the files. Refusing every first import would be complete, but would stop each indexer at the upgrade.
 
 **What remains.** Such files are still overwritten by another project with mostly the same paths, or without `--prune`. Its index has the form of an
-edit of those files. If both sides of a merge have imported different roots, the record keeps one of them whichever files win.
+edit of those files. If both sides of a merge have imported different roots, the record keeps one of them whichever files win. That is also what two checkouts of one project
+leave, so any rule that refuses the other project refuses an indexer's next import too, as the second attempt did.
 
 **Cost.** One more read for each import. A merge, revert or restore of a code graph reads its repositories' records twice. A commit that changes one,
 as each pruning import from a new checkout directory does, makes running jobs examine all concurrent rows once.

@@ -17,6 +17,8 @@ The first prune after an upgrade also reads the guards from the log entries of t
 
 **What remains.** A plain `DELETE` deletes the row, as it asks. A column with another name that `file_values` lacks is unknown until the next guarded
 import if the files came from a load, or from an earlier release and have since been forked, merged or updated. Nothing then tells it from a column such as a line count.
+No rule covers both: the prune must delete the row with a line count, as every release has, and `less_than` must hold for an absent row. A hidden copy of the erased value would
+break the second promise for a client that adds the file again and starts its numbers anew, with the same requests as the late import.
 
 **Failed attempt.** The first version relied on the recorded guards even for the name `generation`, and kept the values of required columns with a
 default. A model tester showed both.

@@ -46,6 +46,10 @@ const MAX_PASS_BYTES: usize = 16 << 20;
 const FILTERED_OWNER_COUNT: u64 = 4 << 20;
 /// The entry of [`UnitHashes`] for resolved drops. No table has this ID.
 const RESOLVED_DROPS_ID: TableId = TableId(0);
+/// The hash in [`UnitHashes`] that stands for every row of its table.
+const ALL_ROWS_HASH: u64 = u64::MAX;
+/// The limit of [`UnitHashes::insert_within_limit`]. That is 1 MB of a payload.
+const MAX_ROW_HASH_COUNT: usize = 100_000;
 
 /// What the sides have done to the rows of one owner. The arrays are `[source, target]`.
 #[derive(Clone, Copy, Default)]
@@ -129,6 +133,23 @@ impl UnitHashes {
 
     pub(super) fn insert(&mut self, table: TableId, key: &[u8]) {
         self.insert_hash(table, hash_key(key), true);
+    }
+
+    /// Like [`Self::insert`]. Above [`MAX_ROW_HASH_COUNT`], the table with the most rows counts as a whole.
+    pub(super) fn insert_within_limit(&mut self, table: TableId, key: &[u8]) {
+        if self.contains_all_rows(table) {
+            return;
+        }
+        self.insert(table, key);
+        if self.0.values().map(BTreeMap::len).sum::<usize>() > MAX_ROW_HASH_COUNT
+            && let Some(hashes) = self.0.values_mut().max_by_key(|hashes| hashes.len())
+        {
+            *hashes = BTreeMap::from([(ALL_ROWS_HASH, true)]);
+        }
+    }
+
+    fn contains_all_rows(&self, table: TableId) -> bool {
+        self.0.get(&table).is_some_and(|hashes| hashes.contains_key(&ALL_ROWS_HASH))
     }
 
     /// Adds the owner `key`. With `guards_values`, any write of its own row needs a new decision.
@@ -516,6 +537,9 @@ impl MergePlan {
     /// Adds the writes of the units and rows of `units`.
     pub(super) fn add_unit_keys(&self, keys: &mut ConflictKeyBuilder) {
         for table in self.schema.list_tables().iter().filter_map(|it| self.find_target_table(it)) {
+            if self.units.contains_all_rows(table.id) {
+                keys.add_whole_tree(table.get_primary_tree());
+            }
             if let Some(hashes) = self.units.0.get(&table.id) {
                 let set = KeySet::Guarded(table.id);
                 keys.add_key_hashes(set, hashes.keys().copied());
@@ -599,7 +623,7 @@ impl MergePlan {
         let find_guard = |part: &[u8]| self.units.0.get(&table.id)?.get(&hash_key(part)).copied();
         let guard = parts.into_iter().filter_map(find_guard).max();
         let change = change.filter(|change| !change.is_unchanged());
-        if guard == Some(true) {
+        if guard == Some(true) || self.units.contains_all_rows(table.id) {
             return Ok(true);
         } else if change.is_none() && !self.has_unit(latest, table.id, key).await? {
             return Ok(false);

@@ -1,6 +1,6 @@
 //! Commits that land on the target while a merge is paused.
 
-use serde_json::json;
+use serde_json::{Value as Json, json};
 
 use super::fixture::Cluster;
 use crate::harness::*;
@@ -96,4 +96,73 @@ async fn an_inserted_owner_conflicts_if_both_sides_have_its_table() {
 #[tokio::test(start_paused = true)]
 async fn an_inserted_owner_conflicts_if_a_partial_merge_omits_its_table() {
     check_merges_beside_inserted_owner(3, Some(&["Part"])).await;
+}
+
+/// Both sides have the size 1 of the merged bases in `a`, but the source has changed it from 0. So any other
+/// size in the target conflicts. One base also has `other_row_count` files that the other lacks.
+async fn create_crossed_branches(other_row_count: u64) -> Cluster {
+    let (cluster, writer) = Cluster::create(1).await;
+    let set_size = |branch, size| writer.commit(branch, json!([upsert_file("a", size)]));
+    set_size("main", 0).await;
+    for branch in ["first", "second", "source", "target"] {
+        writer.fork(branch, "main").await;
+    }
+    for range in Vec::from_iter(0..other_row_count).chunks(30_000) {
+        let (first, last) = (range[0], range[range.len() - 1]);
+        let query =
+            format!("UNWIND range({first}, {last}) AS i CREATE (:File {{path: toString(i)}})");
+        writer.database.query(parse(json!({"branch": "second", "query": query}))).await.unwrap();
+    }
+    for branch in ["first", "second"] {
+        set_size(branch, 1).await;
+        writer.merge(branch, "source", "fail").await.unwrap();
+    }
+    set_size("first", 0).await;
+    for (source, target) in [("first", "source"), ("first", "target"), ("second", "target")] {
+        writer.merge(source, target, "fail").await.unwrap();
+    }
+    set_size("source", 1).await;
+    cluster.advance_time(std::time::Duration::ZERO).await;
+    cluster
+}
+
+/// Commits `row` to the target after `request_count` requests of the merge. Returns whether the merge has
+/// landed, or `None` if it has preceded that commit.
+async fn merge_beside_row(original: &Cluster, request_count: u64, row: Json) -> Option<bool> {
+    let cluster = original.clone_store().await;
+    let (process, writer) = (cluster.start_process(), cluster.start_process());
+    let mut merge = Box::pin(process.merge("source", "target", "fail"));
+    process.pause_during(request_count, &mut merge).await.then_some(())?;
+    let version = writer.commit("target", json!([row])).await;
+    process.resume();
+    match merge.await {
+        Ok(merge_version) => (merge_version > version).then_some(true),
+        Err(error) => {
+            assert!(error.message.contains("different changes of column"), "{error}");
+            Some(false)
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_during_a_merge_conflicts_in_a_row_that_equalled_the_merged_bases() {
+    let cluster = create_crossed_branches(0).await;
+    for request_count in 1.. {
+        let Some(has_landed) = merge_beside_row(&cluster, request_count, upsert_file("a", 2)).await
+        else {
+            return assert!(request_count > 10, "{request_count}");
+        };
+        assert!(!has_landed, "request {request_count} has missed the conflict");
+    }
+}
+
+/// The plan depends on the whole table, because the bases differ in too many rows to list them.
+#[tokio::test(start_paused = true)]
+async fn a_commit_during_a_merge_conflicts_if_the_bases_differ_in_many_rows() {
+    let cluster = create_crossed_branches(100_001).await;
+    let process = cluster.clone_store().await.start_process();
+    process.merge("source", "target", "fail").await.unwrap();
+    let request_count = process.count_requests() / 2;
+    assert_eq!(merge_beside_row(&cluster, request_count, upsert_file("a", 2)).await, Some(false));
+    assert_eq!(merge_beside_row(&cluster, request_count, upsert_file("b", 2)).await, Some(true));
 }

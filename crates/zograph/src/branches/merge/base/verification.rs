@@ -50,7 +50,7 @@ pub(super) struct MergeSides {
     pub(super) sides: [(State, OwnCommits); 2],
     /// The results of [`VerifiedBase::count_commits_after_bases`].
     commit_counts: Mutex<BTreeMap<(Revision, TableId), Option<u64>>>,
-    /// The rows whose base depends on the present value of a side.
+    /// The rows in which the bases differ. Their base depends on the present values and the commits of the sides.
     dependent_rows: Mutex<UnitHashes>,
 }
 
@@ -284,13 +284,16 @@ impl VerifiedBase {
         let [first, second] = self.sides.sides.each_ref().map(|side| side.0.get_value(id, key));
         let (mut value, first, second) =
             futures::try_join!(self.compute_merged_value(table, key, known), first, second)?;
-        let is_unchanged = [first, second].into_iter().all(|it| value == BaseValue::Known(it));
-        if is_unchanged || value == BaseValue::Unknown {
+        if value == BaseValue::Unknown {
             return Ok(value);
         }
         let states = self.base.list_states();
         let reads = (0..states.len()).map(|index| states[index].get_value(id, key));
         if try_join_all(reads).await?.windows(2).all(|pair| pair[0] == pair[1]) {
+            return Ok(value);
+        }
+        self.sides.dependent_rows.lock().insert_within_limit(id, key);
+        if [first, second].into_iter().all(|it| value == BaseValue::Known(it)) {
             return Ok(value);
         }
         let (database, mut unverified_sides) = (&self.sides.database, Vec::new());
@@ -458,7 +461,6 @@ impl VerifiedBase {
             if !is_merged && !self.had_other_value(side_table, changes).await? {
                 continue;
             }
-            self.sides.dependent_rows.lock().insert(table.id, key);
             // A resolution is a change too, and counts as one while the side differs from the base.
             let database = &self.sides.database;
             if !(is_different && history.has_resolved_row(database, &span_table, key).await?) {

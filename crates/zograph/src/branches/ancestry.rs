@@ -176,7 +176,7 @@ impl Database {
     }
 
     pub(super) async fn open_merge_base(&self, revision: &Revision) -> Result<State> {
-        self.open_revision(revision).await.map_err(|mut error| {
+        self.open_ancestor(revision).await.map_err(|mut error| {
             error.message = format!("cannot read the merge base {revision}: {}", error.message);
             error
         })

@@ -36,7 +36,7 @@ fn create_range(after: Option<&[u8]>) -> KeyRange {
 
 impl State {
     /// Identifies a range of versions within which row versions tell what changed.
-    fn get_segment(&self) -> (&str, u64) {
+    pub(super) fn get_segment(&self) -> (&str, u64) {
         let origin = self.lineage.origin.as_ref();
         (&self.revision.branch, origin.map_or(0, |origin| origin.adopted_version))
     }
@@ -59,7 +59,7 @@ impl Database {
             if revision == old.revision {
                 Ok(old.clone())
             } else {
-                self.open_revision(&revision).await
+                self.open_ancestor(&revision).await
             }
         };
         for side in [1, 0].into_iter().cycle().take(2 * MAX_ORIGIN_DEPTH) {

@@ -197,6 +197,21 @@ impl Database {
         }
     }
 
+    /// Like [`Self::open_revision`], for a commit that another state descends from. Only a restore removes one.
+    pub(super) async fn open_ancestor(&self, revision: &Revision) -> Result<State> {
+        self.open_revision(revision).await.map_err(|error| {
+            if error.code != ErrorCode::NotFound {
+                return error;
+            }
+            let message = format!(
+                "the store no longer has {revision}: a restore of an earlier copy has left the \
+                 branches that descend from it behind. Export the rows that you need from them, \
+                 and delete them"
+            );
+            Error::new(ErrorCode::Damaged, message)
+        })
+    }
+
     /// Opens a commit that a log or a lineage names. Those of a given-up branch count as expired.
     pub(super) async fn open_revision(&self, revision: &Revision) -> Result<State> {
         let result = self.open_state(&revision.branch, Some(revision.version)).await;

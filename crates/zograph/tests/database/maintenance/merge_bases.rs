@@ -354,3 +354,27 @@ async fn store_requests_of_a_collection_are_linear_in_the_branch_count() {
         assert_eq!(released_count, 0);
     }
 }
+
+/// `review` and `other` descend from a later incarnation of `work` than the head that is put back.
+#[tokio::test(start_paused = true)]
+async fn a_merge_or_diff_that_needs_a_lost_incarnation_reports_the_restore() {
+    let (cluster, writer) = Cluster::create(1).await;
+    writer.fork("work", "main").await;
+    cluster.advance_time(std::time::Duration::ZERO).await;
+    let key = writer.get_branch("work").name().head_key().to_owned();
+    let head = cluster.objects.get(&key).await.unwrap().bytes;
+    writer.delete_branch("work").await;
+    writer.fork("work", "main").await;
+    writer.commit("work", json!([upsert_file("lost", 1)])).await;
+    for branch in ["review", "other"] {
+        writer.fork(branch, "work").await;
+    }
+    cluster.advance_time(std::time::Duration::ZERO).await;
+    cluster.objects.put(&key, head).await.unwrap();
+    let process = cluster.start_process();
+    for target in ["work", "other"] {
+        assert_error(process.merge("review", target, "fail").await, ErrorCode::Damaged, "restore");
+    }
+    let request = parse(json!({"from_branch": "work", "to_branch": "review"}));
+    assert_error(process.database.get_diff(request).await, ErrorCode::Damaged, "restore");
+}

@@ -151,7 +151,8 @@ impl Timelines {
         let bases = Vec::from_iter(bases.iter().map(|it| translate(it)));
         for table in Table::ALL {
             base.verify_definitions(table, &bases, &histories);
-            histories.iter().for_each(|history| base.verify_rows(table, &bases, history));
+            let merged = base.clone();
+            histories.iter().for_each(|history| base.verify_rows(table, &merged, &bases, history));
         }
     }
 }
@@ -195,8 +196,9 @@ impl SideHistory {
             Some(_) => [None, row].iter().any(|row| self.resolved_rows.contains(row)),
             None => self.has_resolution,
         };
+        // An own change of a row to another value is a change whatever it had before.
         (is_merged
-            || differs(changes.clone().next().map_or(&self.tables, |(_, span)| &span[0]))
+            || !(row.is_some() && differs(&self.tables)) && differs(changes.clone().next().map_or(&self.tables, |(_, span)| &span[0]))
                 && changes.all(|(has_bases, _)| *has_bases))
             // The result of a resolution counts as a change, unless the side has changed it again.
             && !(has_resolution && differs(&self.tables))
@@ -251,8 +253,15 @@ impl Merged {
         }
     }
 
-    fn verify_rows(&mut self, table: Table, bases: &[Tables], history: &SideHistory) {
-        let Some(state) = self.tables.get(table).ok().cloned() else { return };
+    /// `merged` is this base before the verification of any side's rows.
+    fn verify_rows(
+        &mut self,
+        table: Table,
+        merged: &Self,
+        bases: &[Tables],
+        history: &SideHistory,
+    ) {
+        let Some(state) = merged.tables.get(table).ok().cloned() else { return };
         let find_table = |tables| find_same_table(tables, table, &state);
         let Some(side_state) = find_table(&history.tables) else { return };
         for key in list_keys(&Vec::from_iter(bases.iter().map(find_table))) {
@@ -260,7 +269,7 @@ impl Merged {
             if bases.iter().all(|it| find_row(it) == find_row(&bases[0])) {
                 continue;
             }
-            let may_be_absent = self.get_ambiguity((table, key)).contains(&None);
+            let may_be_absent = merged.get_ambiguity((table, key)).contains(&None);
             let columns = state.schema.columns.keys().copied().map(Some);
             for column in columns.chain((!may_be_absent).then_some(None)) {
                 let project = |tables| project_row(find_row(tables), column);
@@ -275,7 +284,18 @@ impl Merged {
                         find_table(&it[0]).is_none() && project(&it[0]) != project(&it[1])
                     })
                 {
-                    self.mark_ambiguous_row((table, key), column);
+                    match find_row(&history.tables).zip(state.rows.get(&key)) {
+                        // The side has inserted the row again. Its other values are changes already.
+                        Some((own, row)) if column.is_none() => {
+                            let is_equal = |id: &&ColumnId| {
+                                own.get(id).is_none_or(|it| Some(it) == row.get(id))
+                            };
+                            let ids = state.schema.columns.keys().filter(is_equal).copied();
+                            let ambiguity = self.ambiguous_rows.entry((table, key)).or_default();
+                            ambiguity.extend(ids.map(Some).chain([None]));
+                        }
+                        _ => self.mark_ambiguous_row((table, key), column),
+                    }
                 }
             }
         }

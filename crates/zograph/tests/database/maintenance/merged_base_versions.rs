@@ -328,6 +328,32 @@ async fn a_change_after_two_merged_changes_of_its_row_merges_after_expiry() {
     undo_changes_of_interleaved_bases("MATCH (n:Note) SET n.path = 'b'", History::Expired).await;
 }
 
+/// A known issue: a process that has cached the expired versions still reads them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cache has changed the answer")]
+async fn a_merge_after_expiry_has_one_answer_on_every_server() {
+    let (cluster, process) = merge_reverted_change(ROW_CHANGES[0]).await;
+    run_script(&process, "left", ROW_CHANGES[0]).await;
+    let request =
+        json!({"branch": "left", "source": "right", "on_conflict": "target", "dry_run": true});
+    for branch in ["left", "right"] {
+        process.set_retention(branch, 0).await;
+    }
+    let process = extend_history(&cluster, process, History::Retained).await;
+    let warm_process = cluster.start_process();
+    send_merge(&warm_process, request.clone()).await.unwrap();
+    for _ in 0..2 {
+        cluster.advance_time(std::time::Duration::ZERO).await;
+        process.collect_all().await;
+    }
+    let cold_outcome = send_merge(&cluster.start_process(), request.clone()).await;
+    let warm_outcome = send_merge(&warm_process, request).await;
+    assert!(
+        warm_outcome.is_ok() == cold_outcome.is_ok(),
+        "the cache has changed the answer from {cold_outcome:?} to {warm_outcome:?}"
+    );
+}
+
 /// `cleanup` has undone its change before the sides merged it.
 #[tokio::test(start_paused = true)]
 async fn the_log_decides_a_merge_after_expiry_if_no_merge_had_two_changes_of_a_value() {
@@ -472,4 +498,69 @@ async fn a_merge_that_rewrites_a_row_does_not_hide_its_last_write() {
             "unavailable",
         );
     }
+}
+
+/// `left` has merged an earlier version of `draft`, so it differs from the merged bases in the value, or lacks
+/// the row. It then writes a value that no base has. `right` has merged only the bases, and has no change.
+#[tokio::test(start_paused = true)]
+async fn a_write_of_another_value_than_the_merged_bases_wins_whether_or_not_its_history_has_expired()
+ {
+    let insertion = "CREATE (:Note {id: 2, size: 1})";
+    for (id, change, undoing) in [
+        (1, ROW_CHANGES[0], "MATCH (n:Note) SET n.size = 0"),
+        (2, insertion, "MATCH (n:Note {id: 2}) DELETE n"),
+    ] {
+        for history in HISTORIES {
+            let (cluster, process) = create_branches().await;
+            for (branch, script) in [("draft", change), ("cleanup", change), ("draft", undoing)] {
+                run_script(&process, branch, script).await;
+                process.merge(branch, "left", "fail").await.unwrap();
+            }
+            for source in ["draft", "cleanup"] {
+                process.merge(source, "right", "fail").await.unwrap();
+            }
+            run_script(&process, "left", &format!("MERGE (n:Note {{id: {id}}}) SET n.size = 7"))
+                .await;
+            let process = extend_history(&cluster, process, history).await;
+            for [source, target] in [["right", "left"], ["left", "right"]] {
+                let outcome = process.merge(source, target, "fail").await;
+                assert!(outcome.is_ok(), "{change}, {history:?}: {outcome:?}");
+                let query = format!("MATCH (n:Note {{id: {id}}}) RETURN n.size");
+                let request = parse(json!({"branch": target, "query": query}));
+                let response = to_json(process.database.query(request).await.unwrap());
+                assert_eq!(response["rows"], json!([[7]]), "{change}, {history:?}");
+            }
+        }
+    }
+}
+
+/// Each compaction gives the versions around the next merge of `left` other files.
+#[tokio::test(start_paused = true)]
+async fn a_merge_reads_no_row_in_the_versions_that_follow_its_last_write() {
+    let (cluster, process) = create_branches().await;
+    let insertion = "UNWIND range(2, 9000) AS id
+        CREATE (:Note {id: id, path: reduce(text = '', i IN range(1, 20) | text + toString(rand()))})";
+    run_script(&process, "draft", insertion).await;
+    run_script(&process, "cleanup", "CREATE (:File {path: 'b'})").await;
+    for source in ["draft", "cleanup"] {
+        merge_into_sides(&process, source).await;
+    }
+    for id in 10_000..10_020 {
+        process.commit_fragment("left", json!([upsert("Note", json!({"id": id}))])).await;
+        process.compact(json!({"branch": "left", "include_inherited": true})).await;
+        process.commit("left", json!([upsert_file("left", id)])).await;
+        process.merge("main", "left", "fail").await.unwrap();
+    }
+    let mut request_counts = Vec::new();
+    for script in [
+        "MATCH (n:Note {id: 2}) SET n.size = 1",
+        "MATCH (n:Note) WHERE n.id % 50 = 2 SET n.size = 1",
+    ] {
+        run_script(&process, "right", script).await;
+        let reader = cluster.start_process();
+        let request = json!({"branch": "left", "source": "right", "dry_run": true});
+        send_merge(&reader, request).await.unwrap();
+        request_counts.push(reader.count_requests());
+    }
+    assert!(request_counts[1] < 2 * request_counts[0], "{request_counts:?}");
 }

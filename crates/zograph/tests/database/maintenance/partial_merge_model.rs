@@ -189,18 +189,21 @@ impl Model {
         spans.into_values().collect()
     }
 
-    /// Makes `base` ambiguous where the first of `sides` had another row after it had merged `bases`.
+    /// Makes `base` ambiguous where the first of `sides` has changed another row to that of the merged
+    /// `bases`, or differs from that only through merges.
     fn verify_base(&self, base: &mut [Row; KEY_COUNT], bases: &[usize], sides: [usize; 2]) {
         let (spans, merges) = (self.list_own_spans(sides), self.list_own_merges(sides));
+        let merged_rows = self.compute_base(bases);
         let has_bases = |span: &&[usize; 2]| {
             bases.iter().all(|it| self.commits[span[0]].ancestors.contains(it))
         };
         for (key, base) in base.iter_mut().enumerate().filter(|_| merges.len() > 1) {
-            let get_row = |index: usize| self.commits[index].rows[key];
+            let (get_row, merged) =
+                (|index: usize| self.commits[index].rows[key], merged_rows[key]);
             // `project` returns the part of a row that is compared, if the row has it.
             let is_different = |project: fn(Row) -> Option<u64>| {
                 let differs = |index| {
-                    project(get_row(index)).zip(project(*base)).is_some_and(|it| it.0 != it.1)
+                    project(get_row(index)).zip(project(merged)).is_some_and(|it| it.0 != it.1)
                 };
                 let changes =
                     spans.iter().filter(|it| project(get_row(it[0])) != project(get_row(it[1])));
@@ -212,18 +215,23 @@ impl Model {
                 }
                 let is_merged = differs(sides[0])
                     && last_values.values().all(|value| *value != project(get_row(sides[0])));
-                (is_merged
-                    || differs(changes.clone().next().map_or(sides[0], |span| span[0]))
-                        && changes.into_iter().all(|span| has_bases(&span)))
-                    && !(merges.iter().any(|conflicts| conflicts[key]) && differs(sides[0]))
+                is_merged && !merges.iter().any(|conflicts| conflicts[key])
+                    || !differs(sides[0])
+                        && changes.clone().next().is_some_and(|span| differs(span[0]))
+                        && changes.into_iter().all(|span| has_bases(&span))
             };
-            let may_be_absent = matches!(base, Row::Ambiguous { may_be_absent: true, .. });
+            let is_optional = |row| matches!(row, Row::Ambiguous { may_be_absent: true, .. });
             if bases.iter().all(|it| get_row(*it) == get_row(bases[0])) {
                 continue;
-            } else if !may_be_absent && is_different(|row| Some(u64::from(row == Row::Absent))) {
-                *base = Row::Ambiguous { value: None, may_be_absent: true };
-            } else if is_different(Row::get_value) {
-                *base = Row::Ambiguous { value: None, may_be_absent };
+            }
+            if !is_optional(merged) && is_different(|row| Some(u64::from(row == Row::Absent))) {
+                let own_value = get_row(sides[0]).get_value();
+                let value =
+                    base.get_value().filter(|value| own_value.is_some_and(|it| it != *value));
+                *base = Row::Ambiguous { value, may_be_absent: true };
+            }
+            if is_different(Row::get_value) {
+                *base = Row::Ambiguous { value: None, may_be_absent: is_optional(*base) };
             }
         }
     }

@@ -248,23 +248,24 @@ fn list_compared_columns(table: &TableSchema, side: &TableSchema) -> Vec<(usize,
 }
 
 /// Returns `value`, the row `key` of `table`, with the further ambiguous `columns`. The first column of
-/// `table` stands for the whole row.
+/// `table` stands for the existence of the row.
 fn mark_columns(
     table: &Arc<TableSchema>,
     key: &[u8],
     value: BaseValue,
     columns: &[ColumnId],
 ) -> Result<BaseValue> {
-    if columns.contains(&table.columns[0].id) && !value.may_be_absent() {
-        return Ok(BaseValue::create_ambiguous(table));
-    }
+    let may_be_absent = value.may_be_absent() || columns.contains(&table.columns[0].id);
     let ids = table.get_value_columns().iter().map(|column| column.id);
-    if ids.clone().all(|id| !columns.contains(&id) || value.is_ambiguous(id)) {
+    if may_be_absent && value.get_value().is_none() {
+        return Ok(BaseValue::create_ambiguous(table));
+    } else if may_be_absent == value.may_be_absent()
+        && ids.clone().all(|id| !columns.contains(&id) || value.is_ambiguous(id))
+    {
         return Ok(value);
     }
     let row = RowMerger::for_table(table).convert_row(Some(table), key, value.get_value())?;
     let ids = ids.filter(|id| columns.contains(id) || value.is_ambiguous(*id)).collect();
-    let may_be_absent = value.may_be_absent();
     Ok(row.map_or(value, |row| BaseValue::from_row(table, row, ids, may_be_absent)))
 }
 
@@ -297,6 +298,7 @@ impl VerifiedBase {
             return Ok(value);
         }
         let (database, mut unverified_sides) = (&self.sides.database, Vec::new());
+        let merged = value.clone();
         for (index, (side, commits)) in self.sides.sides.iter().enumerate() {
             let Some(side_table) = side.find_table(id) else { continue };
             match self.open_history(commits, side_table).await? {
@@ -304,7 +306,7 @@ impl VerifiedBase {
                 SideHistory::Available(history) => {
                     let spans = history.open_spans(database).await?.unwrap_or_default();
                     let columns =
-                        self.compare_side(table, key, &value, side, (&history, spans)).await?;
+                        self.compare_side(table, key, &merged, side, (&history, spans)).await?;
                     value = mark_columns(table, key, value, &columns)?;
                 }
                 SideHistory::Unavailable(history) => unverified_sides.push((index, history)),
@@ -318,7 +320,7 @@ impl VerifiedBase {
             let Some((history, spans)) = self.open_all_spans(history).await? else {
                 return Ok(BaseValue::Unknown);
             };
-            let columns = self.compare_side(table, key, &value, side, (history, spans)).await?;
+            let columns = self.compare_side(table, key, &merged, side, (history, spans)).await?;
             value = mark_columns(table, key, value, &columns)?;
         }
         Ok(value)
@@ -414,7 +416,8 @@ impl VerifiedBase {
         Ok(SideHistory::Unavailable(Some(history)))
     }
 
-    /// Lists the columns in which `side` differed from `value` before the `spans` of `history`.
+    /// Lists the columns that `side` has changed to `value` in the `spans` of `history`, or in which only
+    /// merges have made it differ. Any other value of its own is a change whatever it had before.
     #[boxed_future]
     async fn compare_side(
         &self,
@@ -428,12 +431,25 @@ impl VerifiedBase {
             (side.schema.get_table_by_id(table.id)?, decode_base_row(table, key, value)?);
         let (span_table, mut row_changes) =
             (add_earlier_identities(side_table, table, spans), Vec::new());
+        let (snapshot, tree) = side.locate_rows(table.id);
+        let row_version = snapshot.get(tree, key).await?.map(|cell| cell.version);
         for states in spans {
+            let [old_table, new_table] =
+                states.each_ref().map(|it| it.find_table_by_identities(&span_table.identities));
+            // The last write of the row precedes the span.
+            if row_version.is_some_and(|version| version <= states[0].revision.version)
+                && states[0].get_segment() == side.get_segment()
+                && old_table.is_some_and(|it| it.id == side.get_stored_id(table.id))
+                && old_table == new_table
+            {
+                continue;
+            }
             let [before, after] = states.each_ref().map(|it| read_row(it, &span_table, key));
             let (before, after) = futures::try_join!(before, after)?;
             row_changes.extend((before != after).then_some((&states[0], before, after)));
         }
         let (side_row, mut columns) = (read_row(side, side_table, key).await?, Vec::new());
+        let mut changed_indexes = BTreeSet::new();
         for (index, side_index) in list_compared_columns(table, side_table) {
             let differs_from_base = |row: &RowValues| {
                 let (own, base) = (row[side_index].as_ref(), base_row[index].as_ref());
@@ -458,7 +474,8 @@ impl VerifiedBase {
             let is_merged = is_different
                 && changes.changes.iter().all(|&(_, has_table, _)| has_table)
                 && last_changes.values().all(|&(_, has_result)| !has_result);
-            if !is_merged && !self.had_other_value(side_table, changes).await? {
+            changed_indexes.extend(is_different.then_some(index));
+            if !is_merged && (is_different || !self.had_other_value(side_table, changes).await?) {
                 continue;
             }
             // A resolution is a change too, and counts as one while the side differs from the base.
@@ -466,6 +483,11 @@ impl VerifiedBase {
             if !(is_different && history.has_resolved_row(database, &span_table, key).await?) {
                 columns.push(table.columns[index].id);
             }
+        }
+        if columns.contains(&table.columns[0].id) && !value.may_be_absent() {
+            // A side that has inserted the row again has also written its values that equal the base's.
+            let indexes = (1..table.columns.len()).filter(|it| !changed_indexes.contains(it));
+            columns.extend(indexes.map(|index| table.columns[index].id));
         }
         Ok(columns)
     }

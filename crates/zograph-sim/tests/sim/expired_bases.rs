@@ -109,6 +109,8 @@ async fn collect_garbage(session: &Session) {
 
 /// Releases the version from which the fork started, as the collector of release 0.1.0 did.
 async fn expire_fork_point(session: &Session) {
+    // A collection would create the pin of a version within the retention again.
+    collect_garbage(session).await;
     let server = session.cluster.get_server(0);
     let release = server.call(|database| async move {
         let main = database.node().get_branch(MAIN)?;

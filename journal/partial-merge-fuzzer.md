@@ -15,11 +15,19 @@ unavailable. The history then continued past refusals, which is how it found the
 | Seed | Difference | Verdict |
 |---|---|---|
 | 953 | A refusal | Documented; traced earlier |
-| 958 and 7001, with expiry; 3401 | A diff lists more rows, or once lacked a column in `before` | The README's known issue of expired commits. The merge refuses exactly those rows. The form with the column appeared only while shrinking, and was not checked that way |
+| 958 and 7001, with expiry; 3401 | A diff lists more rows, or once lacked a column in `before` | The README's known issue of expired commits. The merge refuses each of those rows. The form with the column appeared only while shrinking, and was not checked that way |
 | 3512 | A diff has the earlier name of a column in `before` | The same for a definition. The old state has the name of the `from` side, as the manual says |
-| 3512 | The dry run of a revert is `version_expired`, and the revert succeeds on another server | [That server had cached the version](bug-merge-depends-on-cached-versions.md) |
+| 3512 | The dry run of a revert is `version_expired`, and the revert succeeds | Probably [another of the three servers had cached the version](bug-merge-depends-on-cached-versions.md) |
 | 3700 | A table exists that the reference has dropped | A fault of the fuzzer. A partial merge could not name a table that neither side had, while the reference merged the history of its whole group |
 | 3709, with `--large` | A refusal, and a row in a diff | The known issue of expired commits |
 | 3709, with `--no-schema --expire` | Another value than in the reference | [A false conflict in the reference](bug-merge-result-depends-on-expiry.md); fixed |
-| 3205 | A diff | Not reproduced with 14 combinations of options. What expires depends on timing, and the original options were not recorded |
+| 3205 | A diff | Not reproduced with 16 combinations of options. What expires depends on timing, and the original options were not recorded |
 | 3400 of the fuzzer of concurrent writes | Unknown | Not reproduced in 81 rounds with 575 compared merges; its threads make it irreproducible. It removes the declaration of owners on one side, so it can meet the [inserted owner](bug-merge-misses-inserted-owner.md) |
+
+## Not settled
+
+| Case | What is known |
+|---|---|
+| `zograph-sim --topology partial --seed 930291` | It also fails without the fixes above. A side had lost an account in a merge that resolved a dangling link of it. Both bases' merge has that account, and a later merge with `on_conflict=source` restores it, which the model does not. By reading only: the log lists just the link as resolved, so the account conflicts as the manual says, while the model counts it as resolved too |
+| A partial merge job failed with "commits kept changing the merged rows" after six plans | Seen once, with seed 91002 of the fuzzer of jobs beside up to 24 other operations. It did not recur in over 200 partial merge jobs |
+| The fuzzer of imports reports hundreds of differences | It takes the deletion markers of `--prune` for files, and reports none without them |

@@ -158,19 +158,25 @@ impl Database {
         if common.has_single_base() {
             return Ok(false);
         }
-        let bases = self.find_merge_bases(state, slice::from_ref(other), common.clone()).await;
-        let bases = match bases {
-            Err(error) if error.code == ErrorCode::VersionExpired => return Ok(false),
-            // A commit that has replaced a base has other ancestors, which can make the search fail.
-            Err(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::Damaged) => {
+        // `find_merge_bases` reports both a lost object and the traces of a restore as damage.
+        let (mut bases, mut next) = (Vec::<State>::new(), common.latest.clone());
+        while let Some((incarnation, latest)) = next {
+            let revision = Revision { branch: incarnation.branch, version: latest.version };
+            // A base excludes itself, but a commit that has replaced it has other ancestors.
+            if bases.iter().any(|base| base.revision == revision) {
                 return Ok(true);
             }
-            bases => bases?,
-        };
-        for base in bases {
+            let base = match self.open_revision(&revision).await {
+                Err(error) if error.code == ErrorCode::VersionExpired => return Ok(false),
+                Err(error) if error.code == ErrorCode::NotFound => return Ok(true),
+                base => base?,
+            };
             if self.has_diverged(states, &base.to_ancestor().0).await? {
                 return Ok(true);
             }
+            bases.push(base);
+            let others = slice::from_ref(other);
+            next = AncestryComparison::read_excluding(state, others, &bases).await?.common.latest;
         }
         Ok(false)
     }

@@ -99,3 +99,32 @@ async fn a_branch_is_unmerged_if_a_commit_with_fewer_ancestors_has_replaced_a_ba
     }
     assert_review_is_unmerged(&new).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_object_of_a_merge_base_does_not_count_as_a_restore() {
+    let (store, old) = create_work_branch().await;
+    for branch in ["review", "first", "second"] {
+        create_branch(&old, branch, "main").await;
+    }
+    for (branch, name) in [("first", "a"), ("second", "b"), ("second", "c"), ("work", "d")] {
+        insert_row(&old, branch, name).await.unwrap();
+    }
+    for branch in ["main", "work"] {
+        for source in ["first", "second"] {
+            merge_branch(&old, source, branch).await.unwrap();
+        }
+    }
+    merge_branch(&old, "work", "review").await.unwrap();
+    let prefix = zograph_commit::BranchName::new("first").unwrap().format_intent_prefix();
+    let earlier_objects = store.copy_objects();
+    // The latest state of `first` then needs no intent of the base.
+    insert_row(&old, "first", "later").await.unwrap();
+    send_call(&old, "compact_tables", json!({"branch": "first"})).await.unwrap();
+    sleep(IDLE_DELAY).await;
+    let mut objects = store.copy_objects();
+    objects.retain(|key, _| !key.starts_with(&prefix) || !earlier_objects.contains_key(key));
+    store.replace_objects(&objects).await;
+    let request = json!({"branch": "work", "force": false});
+    let error = send_call(&store.start_process(), "delete_branch", request).await.unwrap_err();
+    assert!(error.code == ErrorCode::Damaged && error.message.contains(&prefix), "{error}");
+}

@@ -9,6 +9,8 @@ from support import (
     create_table,
     run_open_loop,
     send_point_read,
+    send_small_commit,
+    sum_metric,
 )
 
 
@@ -57,3 +59,28 @@ async def test_server_without_tokens_answers_on_a_store_with_a_latency_of_3_s(cl
     await asyncio.sleep(8)
     response = await send_point_read([server], 1)
     check_behavior(response.outcome == "ok", str(response))
+
+
+@pytest.mark.known_issue(is_timing_dependent=True)
+async def test_committer_keeps_its_role_if_the_store_loses_all_requests(cluster):
+    is_stalled = False
+
+    async def delay_request(_request):
+        if is_stalled:
+            await asyncio.Event().wait()
+
+    port = await start_delaying_proxy(cluster, delay_request)
+    servers = [
+        await cluster.start_server("--allow-unauthenticated", thread_count=1, store_port=port)
+        for _ in range(4)
+    ]
+    await servers[0].commit_mutations(create_table("Item"))
+    for duration_s in (10, 11, 12):
+        writes = asyncio.create_task(run_open_loop(30, 18, lambda: send_small_commit(servers)))
+        await asyncio.sleep(3)
+        is_stalled = not cluster.is_control
+        await asyncio.sleep(duration_s)
+        is_stalled = False
+        await writes
+    takeover_count = await sum_metric(servers, "takeovers_total")
+    check_behavior(takeover_count == 0, f"{takeover_count} takeovers")

@@ -21,10 +21,12 @@ const READER: usize = 11;
 thread_local! {
     /// The reads of `stalled` and `throttled` that replicas have begun.
     static FAILED_READ_COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+    /// Whether a replica has begun a read of `stalled-once`.
+    static HAS_STALLED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
-/// Payloads are a key, with an optional `@VERSION`. A read of `stalled` never ends, and one of
-/// `throttled` finds the follower's memory in use.
+/// Payloads are a key, with an optional `@VERSION`. A read of `stalled` never ends, nor does the first
+/// of `stalled-once`, and one of `throttled` finds the follower's memory in use.
 pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     async move {
         let text = String::from_utf8_lossy(&payload);
@@ -33,6 +35,7 @@ pub(crate) fn answer_read(node: Node, payload: Bytes) -> BoxFuture<'static, Resu
             .set(FAILED_READ_COUNT.get() + u32::from(matches!(key, "stalled" | "throttled")));
         match key {
             "stalled" => return std::future::pending().await,
+            "stalled-once" if !HAS_STALLED.replace(true) => return std::future::pending().await,
             "throttled" => return Err(zograph_commit::Error::new(ErrorCode::Throttled, "full")),
             _ => {}
         }
@@ -366,8 +369,9 @@ async fn a_read_that_hangs_on_one_replica_is_not_unavailable() {
     let cluster = start_cluster(7).await.unwrap();
     let reader = cluster.get_main(READER).unwrap();
     let scenario = async {
-        let outcome = forward_read(&reader, "stalled", 0).await.map_err(|error| error.code);
+        let outcome = forward_read(&reader, "stalled-once", 0).await.map_err(|error| error.code);
         assert_ne!(outcome, Err(ErrorCode::Unavailable), "the read is unavailable");
+        assert_eq!(outcome, Ok(Some(0)));
         Ok(())
     };
     run_under_load(&cluster, 1..READER, scenario).await.unwrap();

@@ -27,6 +27,7 @@ pub(crate) use messages::{
 use pacer::Pacer;
 pub use roles::BranchRoles;
 use sender::SenderState;
+pub(crate) use shedding::LoadShedder;
 
 use crate::context::{BranchScope, ReadClass};
 use crate::heads::HeadTracker;

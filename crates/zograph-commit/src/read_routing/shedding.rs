@@ -1,7 +1,8 @@
 //! Refuses, in the sender, the reads that overloaded replicas would refuse. It makes no request.
 //!
 //! A refusal by a replica costs nearly as much CPU time as an answer, and every refused read returns
-//! after its `Retry-After`. See `journal/bug-refused-reads-fill-cores.md`.
+//! after its `Retry-After`. See `journal/bug-refused-reads-fill-cores.md`. Flow control computes
+//! the `Retry-After` of refused writes in the same way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,7 +40,7 @@ struct Counts {
 
 /// Has counts only for the clients that a replica has recently refused, since its queue is fair.
 #[derive(Default)]
-pub(super) struct LoadShedder(BTreeMap<ClientId, Counts>);
+pub(crate) struct LoadShedder(BTreeMap<ClientId, Counts>);
 
 fn generate_fraction(runtime: &Runtime) -> f64 {
     runtime.generate_u64() as f64 / u64::MAX as f64
@@ -80,14 +81,14 @@ impl LoadShedder {
         is_admitted
     }
 
-    pub(super) fn record_answer(&mut self, client: ClientId) {
+    pub(crate) fn record_answer(&mut self, client: ClientId) {
         if let Some(counts) = self.find_counts(client) {
             counts.answer_count += 1.0;
         }
     }
 
     /// Records that full queues have refused a read of `client`.
-    pub(super) fn record_refusal(&mut self, client: ClientId) {
+    pub(crate) fn record_refusal(&mut self, client: ClientId) {
         if let Some(counts) = self.find_counts(client) {
             counts.refusal_count += 1.0;
             return;
@@ -100,7 +101,7 @@ impl LoadShedder {
 
     /// Returns the `Retry-After` of a refused read of `client`. It is the square of the reads for each
     /// answer, so the rate of resends grows only with the cube root of the reads that are outstanding.
-    pub(super) fn compute_retry_after_s(&mut self, client: ClientId, runtime: &Runtime) -> u32 {
+    pub(crate) fn compute_retry_after_s(&mut self, client: ClientId, runtime: &Runtime) -> u32 {
         let Some(counts) = self.find_counts(client) else { return 1 };
         let ratio = counts.count_reads() / (counts.answer_count + ASSUMED_ANSWER_COUNT);
         let mean_s = (ratio * ratio).min(MAX_MEAN_RETRY_AFTER_S);

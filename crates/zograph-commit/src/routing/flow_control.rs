@@ -8,6 +8,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
+use zograph_store::ClientId;
 
 use super::Router;
 use super::window::{
@@ -17,6 +18,7 @@ use crate::flow::{Cost, Credit, PerClass, SizeClass};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{PeerRequest, PeerResponse};
+use crate::read_routing::LoadShedder;
 use crate::{Counter, Error, ErrorCode, Result, Write};
 
 /// A request for credit that is unanswered for this long is sent again.
@@ -24,6 +26,9 @@ const CREDIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 const STORE_ROUTE_UNITS: usize = 4096;
 const UNPROVEN_STORE_ROUTE_UNITS: usize = 64;
+
+/// The one key of `State::refusals`: the load of resends is that of all clients together.
+const ALL_CLIENTS: ClientId = ClientId(0);
 
 struct State {
     /// The epoch whose committer has granted the credits.
@@ -35,6 +40,8 @@ struct State {
     clients: ClientActivity,
     /// When each unanswered write arrived, by the hash of its ID.
     open_writes: HashMap<u64, Instant>,
+    /// Counts the recent answers and refusals of small writes.
+    refusals: LoadShedder,
 }
 
 pub(crate) struct FlowControl(Mutex<State>);
@@ -68,6 +75,7 @@ impl Default for FlowControl {
             asked_epochs: PerClass::default(),
             clients: ClientActivity::new(now),
             open_writes: HashMap::new(),
+            refusals: LoadShedder::default(),
         }))
     }
 }
@@ -149,6 +157,9 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut state = self.flow.0.lock();
         state.windows[self.class].remove_in_flight(self.claimant);
+        if self.class == SizeClass::Small {
+            state.refusals.record_answer(ALL_CLIENTS);
+        }
         self.flow.wake_waiters(state, self.class, false);
     }
 }
@@ -184,7 +195,7 @@ impl Router {
         }
         state.clients.record_request(author, now);
         self.refresh_credit(state, &stored, class);
-        Err(self.refuse_write())
+        Err(self.refuse_write(class, claimant))
     }
 
     /// Waits until the committer that `stored` names has room for `claimant`, or refuses it.
@@ -215,13 +226,26 @@ impl Router {
             self.refresh_credit(state, stored, class);
             guard
         };
-        receiver.await.map_err(|_| self.refuse_write())
+        receiver.await.map_err(|_| self.refuse_write(class, claimant))
     }
 
-    fn refuse_write(&self) -> Error {
+    /// If every refused write returned after 1 s, the refusals of a growing backlog would take the processors
+    /// that the committer needs to reduce it. So `Retry-After` rises with the share that is refused, except
+    /// for the writes that have little part in that load. See `journal/bug-retry-storm-after-failover.md`.
+    fn refuse_write(&self, class: SizeClass, claimant: Claimant) -> Error {
         self.scope.increment_counter(Counter::Throttled);
         *self.scope.context.last_shed_write.lock() = Some(Instant::now());
-        Error::new(ErrorCode::Throttled, "the branch's commit queue is full, or is not moving")
+        let error =
+            Error::new(ErrorCode::Throttled, "the branch's commit queue is full, or is not moving");
+        if class == SizeClass::Large || claimant.is_light_client {
+            return error;
+        }
+        let delay_s = {
+            let refusals = &mut self.flow.0.lock().refusals;
+            refusals.record_refusal(ALL_CLIENTS);
+            refusals.compute_retry_after_s(ALL_CLIENTS, self.scope.runtime())
+        };
+        error.with_details(serde_json::json!({"retry_after_s": delay_s}))
     }
 
     /// Starts asking for credit if writes wait for it or it is stale, unless a task already does.

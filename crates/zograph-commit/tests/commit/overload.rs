@@ -100,6 +100,39 @@ async fn a_takeover_under_overload_does_not_flood_the_successor() -> Result<()> 
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_resends_of_a_backlog_do_not_multiply_the_refusals() -> Result<()> {
+    const WRITE_COUNT: u32 = 20_000;
+    let cluster = start_cluster().await?;
+    cluster.get_main(0)?.write(create_write("first", "add k")).await?;
+    let start = Instant::now();
+    // Resends after each `Retry-After`, and returns the number of refusals.
+    let send_write = async |index: u32| {
+        sleep(Duration::from_secs(1) * index / WRITE_COUNT).await;
+        let branch = cluster.get_main(1 + index as usize % (SERVER_COUNT - 1)).unwrap();
+        let (write_id, mut refusal_count) = (index.to_string(), 0);
+        while let Err(error) = branch.write(create_write(&write_id, &format!("add {index}"))).await
+        {
+            assert_eq!(error.code, ErrorCode::Throttled, "{error}");
+            let delay_s = error.get_details()["retry_after_s"].as_u64().unwrap_or(1);
+            assert!((1..=12).contains(&delay_s), "Retry-After is {delay_s} s");
+            sleep(Duration::from_secs(delay_s)).await;
+            refusal_count += 1;
+        }
+        refusal_count
+    };
+    let writes = join_all((0..WRITE_COUNT).map(send_write));
+    let refusal_count: u32 = tokio::task::unconstrained(writes).await.into_iter().sum();
+    let duration = start.elapsed();
+    println!("{refusal_count} refusals in {duration:?}");
+    assert!(
+        (WRITE_COUNT / 2..WRITE_COUNT * 5 / 2).contains(&refusal_count),
+        "{refusal_count} refusals"
+    );
+    assert!(duration < Duration::from_secs(45), "{duration:?}");
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn status_calls_pass_the_queued_writes_of_many_clients() -> Result<()> {
     let cluster = Cluster::start(7, Profile::S3, 1, true, NodeOptions::default()).await?;
     let branch = cluster.get_main(0)?;

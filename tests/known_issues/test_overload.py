@@ -115,3 +115,27 @@ async def test_overload_of_slow_queries_leaves_a_quarter_of_the_thread_for_answe
     await asyncio.gather(*(run_client() for _ in range(client_count)))
     answer_count = sum(response.outcome == "ok" for response in responses)
     check_behavior(answer_count >= duration_s // 4, describe_responses(responses))
+
+
+@pytest.mark.parametrize("kind", ["lookup", pytest.param("query", marks=pytest.mark.known_issue)])
+async def test_queued_queries_do_not_throttle_cheap_reads(cluster, kind):
+    """Each client repeats a query of over 5 ms. The control has 4 clients instead of 400."""
+    await cluster.start_emulator()
+    [server] = await cluster.start_servers(1)
+    await server.commit_mutations(create_table("Item"))
+
+    def send_query(query):
+        return server.send_request("POST", "/v1/query", query=query)
+
+    async def run_client():
+        while True:
+            response = await send_query("UNWIND range(1, 100000) AS row RETURN sum(row % 7)")
+            await asyncio.sleep(0 if response.outcome == "ok" else 0.5)
+
+    def send_cheap_read():
+        return send_point_read([server], 1) if kind == "lookup" else send_query("RETURN 1")
+
+    for _ in range(4 if cluster.is_control else 400):
+        cluster.start_task(run_client())
+    responses = await run_open_loop(5, 4, send_cheap_read)
+    check_behavior(all(it.outcome == "ok" for it in responses), describe_responses(responses))

@@ -25,7 +25,6 @@ async def start_delaying_proxy(cluster, delay_request):
     return await cluster.start_proxy(handle_request)
 
 
-@pytest.mark.known_issue
 async def test_reads_that_wait_for_one_fork_do_not_throttle_those_of_main(cluster):
     is_stalled = False
 

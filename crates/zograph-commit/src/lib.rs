@@ -78,7 +78,7 @@ mod upgrade_boundary;
 
 pub use branch::Branch;
 pub use compaction::{Compaction, CompactionOptions, CompactionReport, RunTotals};
-pub use context::ReadClass;
+pub use context::{ReadClass, ReadPermit};
 pub use error::{Error, ErrorCode, Result, WriteError, create_overtaken_read_error};
 pub use evaluator::{Evaluator, PrefetchMode};
 pub use fork_points::{ForkPoint, RunningFork};

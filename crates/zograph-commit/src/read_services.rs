@@ -1,13 +1,12 @@
 //! Makes a member answer the calls that other processes send to a replica.
 
 use zograph_cluster::Service;
-use zograph_store::WorkPermit;
 
 use crate::context::ReadQueues;
 use crate::read_routing::{
     BranchAddress, ConfirmSequence, DescribeReplica, ForwardRead, ProbeReplica,
 };
-use crate::{Branch, Node, ReadClass};
+use crate::{Branch, Node, ReadClass, ReadPermit, ReadRoute};
 
 impl Node {
     pub(crate) fn register_read_services(&self) {
@@ -62,13 +61,14 @@ impl Node {
 impl Branch {
     /// Waits for the permit of a read that a server runs for its own client, in the queue of the forwarded
     /// ones. A process without thread pools has no limit.
-    pub async fn admit_own_read(&self, class: ReadClass) -> crate::Result<Option<WorkPermit>> {
-        self.0.read_router.admit_own_read(class).await
+    pub async fn admit_own_read(&self, route: ReadRoute) -> crate::Result<Option<ReadPermit>> {
+        self.0.read_router.admit_own_read(route).await
     }
 
     /// Waits for the permit of [`ReadClass::Large`], for a read that only this process finds to be large.
-    pub async fn admit_large_read(&self) -> crate::Result<Option<WorkPermit>> {
-        let permit = self.0.scope.context.acquire_read_permit(ReadClass::Large).await;
+    pub async fn admit_large_read(&self) -> crate::Result<Option<ReadPermit>> {
+        let route = ReadRoute { class: ReadClass::Large, ..ReadRoute::default() };
+        let permit = self.0.read_router.acquire_read_permit(route).await;
         permit.map_err(|_| self.0.read_router.create_overload_error())
     }
 

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zograph_commit::format::{decode_row, encode_row};
-use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadRoute, Result};
-use zograph_store::{Phase, WorkPermit, wait_in_phase};
+use zograph_commit::{Error, ErrorCode, Node, ReadClass, ReadPermit, ReadRoute, Result};
+use zograph_store::{Phase, wait_in_phase};
 
 use crate::branches::{
     ChangesRequest, ChangesResponse, DiffRequest, DiffResponse, MergeCheckRequest,
@@ -256,13 +256,13 @@ impl Database {
     pub(crate) async fn admit_own_read(
         &self,
         request: &impl FollowerRead,
-    ) -> Result<Option<WorkPermit>> {
+    ) -> Result<Option<ReadPermit>> {
         if self.is_follower {
             return Ok(None);
         }
         let (branch, route) = request.get_route();
         let Ok(branch) = self.get_branch(branch) else { return Ok(None) };
-        branch.admit_own_read(route.class).await
+        branch.admit_own_read(route).await
     }
 
     /// Like [`forward_request`](Self::forward_request), with the response decoded.

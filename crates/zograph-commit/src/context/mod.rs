@@ -6,7 +6,6 @@ mod read_queues;
 mod replica_health;
 mod run_queue;
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -16,15 +15,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zograph_cluster::{Cluster, Peer, ReplicaRanking};
-use zograph_store::{
-    Phase, Priority, Refusal, Runtime, Store, WorkContext, WorkPermit, wait_in_phase,
-};
+use zograph_store::{Runtime, Store};
 use zograph_table::TableStore;
 
 pub(crate) use self::log_budget::{LogBudget, LogReservation, Purpose};
 pub(crate) use adaptive_delay::AdaptiveDelay;
-pub use read_queues::ReadClass;
-pub(crate) use read_queues::ReadQueues;
+pub use read_queues::{ReadClass, ReadPermit};
+pub(crate) use read_queues::{ReadGroup, ReadQueues};
 pub(crate) use replica_health::{Health, ReplicaHealth};
 pub(crate) use run_queue::RunQueue;
 
@@ -90,22 +87,6 @@ pub(crate) struct Context {
     /// Precedes `is_shut_down`, and has its effect on the committers of deleted branches.
     pub(crate) is_finishing_deletions: AtomicBool,
     pub(crate) last_shed_write: Mutex<Option<Instant>>,
-}
-
-impl Context {
-    /// Waits in the queue of `class` for the current task's client. Only a server, which has thread pools,
-    /// limits the reads of its own process.
-    pub(crate) async fn acquire_read_permit(
-        &self,
-        class: ReadClass,
-    ) -> Result<Option<WorkPermit>, Refusal> {
-        if self.options.thread_pools.is_none() {
-            return Ok(None);
-        }
-        let work = WorkContext::from(Priority::Read).with_client(WorkContext::get_current().client);
-        let acquisition = pin!(self.read_queues.get_queue(class).acquire(&work, 1));
-        wait_in_phase(Phase::Queue, acquisition).await.map(Some)
-    }
 }
 
 /// One branch name within a node. Cheap to clone.

@@ -2,8 +2,12 @@
 //!
 //! The machine may also run the committer, or the senders of its writes. So the bounds fall while
 //! threads wait for a processor.
+//!
+//! A read keeps its permit while it waits for the store or for other queries, so one [`ReadGroup`] can hold
+//! all permits for seconds. The other groups may then exceed the bound.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -53,11 +57,39 @@ pub enum ReadClass {
     LongPoll,
 }
 
+/// Counts the permits of reads that wait for the same things: those of one branch and [`ReadClass`], with
+/// the lookups apart from the others.
+#[derive(Default)]
+pub(crate) struct ReadGroup(PermitCounter);
+
+#[derive(Default)]
+struct PermitCounter(Arc<AtomicUsize>);
+
+/// One unit of a [`PermitCounter`], until it is dropped.
+struct CountGuard(Arc<AtomicUsize>);
+
+/// Lets one read run. Dropping it admits the next.
+#[must_use]
+pub struct ReadPermit {
+    _total_count: CountGuard,
+    _group_count: CountGuard,
+    _excess_count: Option<CountGuard>,
+    _queue_permit: Option<WorkPermit>,
+}
+
+/// The permits of one [`ReadClass`].
+struct ClassQueue {
+    queue: WorkQueue,
+    total: PermitCounter,
+    /// The part of `total` that is not from `queue`.
+    excess: PermitCounter,
+}
+
 /// One queue for each [`ReadClass`].
 pub(crate) struct ReadQueues {
-    pub(crate) normal: WorkQueue,
-    large: WorkQueue,
-    long_polls: WorkQueue,
+    normal: ClassQueue,
+    large: ClassQueue,
+    long_polls: ClassQueue,
     /// The reads of `large` whose answers have turned out to be large.
     large_answers: WorkQueue,
     pools: ThreadPools,
@@ -74,6 +106,48 @@ struct Contention {
     delayed_count: u32,
 }
 
+impl PermitCounter {
+    fn get_count(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    fn increment_count(&self) -> CountGuard {
+        self.0.fetch_add(1, Relaxed);
+        CountGuard(self.0.clone())
+    }
+}
+
+impl Drop for CountGuard {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl ClassQueue {
+    fn new(queue: WorkQueue) -> Self {
+        Self { queue, total: PermitCounter::default(), excess: PermitCounter::default() }
+    }
+
+    /// A read passes a full queue while the excess permits, with those of its `group` counted twice, are fewer
+    /// than the permits that other groups hold in the queue. So a group that has filled the queue gets none,
+    /// each further one gets half of the remainder, and the total stays within twice the capacity.
+    async fn acquire_permit(
+        &self,
+        ReadGroup(group): &ReadGroup,
+        work: &WorkContext,
+    ) -> Result<ReadPermit, Refusal> {
+        let (_queue_permit, _excess_count) = match self.queue.try_acquire(work, 1) {
+            Some(permit) => (Some(permit), None),
+            None if group.get_count() + self.excess.get_count() * 2 < self.total.get_count() => {
+                (None, Some(self.excess.increment_count()))
+            }
+            None => (Some(self.queue.acquire(work, 1).await?), None),
+        };
+        let (_group_count, _total_count) = (group.increment_count(), self.total.increment_count());
+        Ok(ReadPermit { _total_count, _group_count, _excess_count, _queue_permit })
+    }
+}
+
 impl ReadQueues {
     pub(crate) fn new(pools: ThreadPools) -> Arc<Self> {
         let create_queue = |capacity, max_delay| {
@@ -83,12 +157,13 @@ impl ReadQueues {
                 max_delay,
             })
         };
+        let create_class = |capacity| ClassQueue::new(create_queue(capacity, MAX_DELAY));
         let now = Instant::now();
         Arc::new(Self {
-            normal: create_queue(pools.thread_count * READS_PER_THREAD, MAX_DELAY),
-            large: create_queue(pools.thread_count * LARGE_READS_PER_THREAD, MAX_DELAY),
+            normal: create_class(pools.thread_count * READS_PER_THREAD),
+            large: create_class(pools.thread_count * LARGE_READS_PER_THREAD),
             large_answers: create_queue(pools.thread_count, MAX_DELAY * 4),
-            long_polls: create_queue(MAX_LONG_POLL_COUNT, MAX_DELAY),
+            long_polls: create_class(MAX_LONG_POLL_COUNT),
             pools,
             contention: Mutex::new(Contention {
                 share: 1.0,
@@ -100,12 +175,23 @@ impl ReadQueues {
         })
     }
 
-    pub(crate) fn get_queue(&self, class: ReadClass) -> &WorkQueue {
-        match class {
+    /// Waits for a permit of `class`, which counts for `group`.
+    pub(crate) async fn acquire_permit(
+        &self,
+        class: ReadClass,
+        group: &ReadGroup,
+        work: &WorkContext,
+    ) -> Result<ReadPermit, Refusal> {
+        let queue = match class {
             ReadClass::Normal => &self.normal,
             ReadClass::Large => &self.large,
             ReadClass::LongPoll => &self.long_polls,
-        }
+        };
+        queue.acquire_permit(group, work).await
+    }
+
+    pub(crate) fn has_waiting_normal_reads(&self) -> bool {
+        self.normal.queue.count_waiting() > 0
     }
 
     /// Whether the bounds are reduced, so that more replicas would only add work to busy machines.
@@ -145,6 +231,7 @@ impl ReadQueues {
         };
         let full_capacity = self.pools.thread_count * READS_PER_THREAD;
         self.normal
+            .queue
             .set_capacity((full_capacity as f64 * share.max(MIN_NORMAL_SHARE)).ceil() as usize);
     }
 
@@ -196,6 +283,7 @@ impl ReadQueues {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::time::advance;
     use zograph_store::{Priority, Runtime};
 
@@ -207,15 +295,35 @@ mod tests {
             advance(SAMPLE_INTERVAL).await;
             queues.record_sample(delay);
         }
-        let permits = std::iter::from_fn(|| queues.normal.try_acquire(&Priority::Read.into(), 1));
+        let permits =
+            std::iter::from_fn(|| queues.normal.queue.try_acquire(&Priority::Read.into(), 1));
         Vec::from_iter(permits).len()
+    }
+
+    fn create_queues(thread_count: usize) -> Arc<ReadQueues> {
+        let [control, commits, reads, evaluations] = [0; 4].map(Runtime::seeded);
+        ReadQueues::new(ThreadPools { control, commits, reads, evaluations, thread_count })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_further_group_gets_half_of_the_remaining_excess_permits() {
+        let (queues, work) = (create_queues(1), Priority::Read.into());
+        let groups: [ReadGroup; 12] = Default::default();
+        for _ in 0..2 {
+            let permits = groups.each_ref().map(|group| {
+                let acquire_permit = || queues.acquire_permit(ReadClass::Normal, group, &work);
+                Vec::from_iter(std::iter::from_fn(|| acquire_permit().now_or_never()?.ok()))
+            });
+            assert_eq!(
+                permits.each_ref().map(Vec::len),
+                [192, 96, 48, 24, 12, 6, 3, 2, 1, 0, 0, 0]
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn the_capacity_falls_to_a_fifth_while_threads_wait_for_a_processor_and_then_recovers() {
-        let [control, commits, reads, evaluations] = [0; 4].map(Runtime::seeded);
-        let queues =
-            ReadQueues::new(ThreadPools { control, commits, reads, evaluations, thread_count: 5 });
+        let queues = create_queues(5);
         for (delay_us, expected) in [(500, (960, false)), (2000, (192, true)), (500, (960, false))]
         {
             let capacity = measure_capacity(&queues, Duration::from_micros(delay_us)).await;

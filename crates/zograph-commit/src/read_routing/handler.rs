@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use zograph_store::{Phase, Priority, RequestTimer, WorkContext, WorkPermit};
+use zograph_store::{Phase, Priority, RequestTimer, WorkContext};
 
 use super::demand::{Demand, MIN_BUSY_COUNT};
 use super::messages::{ReadOutcome, ReadRequest, ReadResponse, ReplicaStatus, ReplicaSummary};
 use super::{ReadClass, ReadRouter};
-use crate::{Counter, Error, ErrorCode, Result};
+use crate::{Counter, Error, ErrorCode, ReadPermit, Result};
 
 /// The copies of a larger answer would occupy the threads of the connections for too long.
 const MAX_ANSWER_BYTES: usize = 40 << 20;
@@ -34,7 +34,7 @@ impl ReadRouter {
         self.replica_count.lock().extend_lease(request.lease_s);
         let timer = Arc::new(RequestTimer::start_queued());
         let work = WorkContext::from(Priority::Read).with_client(request.client);
-        let admission = self.admit_read(request.class, &work).await;
+        let admission = self.admit_read(&request, &work).await;
         let admission_time = timer.read_times().compute_total();
         let outcome = match admission {
             Ok(_permit) => match self.run_read(&request, work, read, &timer).await {
@@ -73,7 +73,7 @@ impl ReadRouter {
     }
 
     fn is_queue_full(&self) -> bool {
-        self.scope.context.read_queues.normal.count_waiting() > 0
+        self.scope.context.read_queues.has_waiting_normal_reads()
     }
 
     fn get_target_core_count(&self) -> f64 {
@@ -127,16 +127,17 @@ impl ReadRouter {
     /// Waits for the permit of a read, or returns the outcome that declines it.
     async fn admit_read(
         &self,
-        class: ReadClass,
+        request: &ReadRequest,
         work: &WorkContext,
-    ) -> Result<WorkPermit, ReadOutcome> {
+    ) -> Result<ReadPermit, ReadOutcome> {
         if self.is_busy_committer() {
             return Err(ReadOutcome::Redirected);
         }
         let queues = &self.scope.context.read_queues;
         // A replica that is loading the branch admits no further read, and must notice contention too.
         queues.sample_contention();
-        let permit = queues.get_queue(class).acquire(work, 1).await;
+        let group = self.get_read_group(request.class, request.is_hedged);
+        let permit = queues.acquire_permit(request.class, group, work).await;
         permit.map_err(|_| ReadOutcome::Full { is_contended: queues.is_contended() })
     }
 

@@ -58,6 +58,7 @@ pub(crate) struct ReadRequest {
     pub(crate) branch: BranchAddress,
     pub(crate) payload: Bytes,
     pub(super) class: ReadClass,
+    pub(super) is_hedged: bool,
     pub(super) client: ClientId,
     /// The epoch and the sequence of the sender's newest head.
     pub(super) known_head: Option<(Epoch, u64)>,

@@ -29,7 +29,7 @@ pub use roles::BranchRoles;
 use sender::SenderState;
 pub(crate) use shedding::LoadShedder;
 
-use crate::context::{BranchScope, ReadClass};
+use crate::context::{BranchScope, ReadClass, ReadGroup};
 use crate::heads::HeadTracker;
 use crate::log::{LogFollower, View};
 use crate::peer::PeerClient;
@@ -44,7 +44,8 @@ pub struct ReadRoute {
     pub affinity: u64,
     /// Selects the queue on the replica.
     pub class: ReadClass,
-    /// Whether the read costs so little that a second replica gets it too if the first is late.
+    /// Whether the read costs so little that a second replica gets it too if the first is late. Such a
+    /// lookup is not refused for the permits that the branch's other reads hold.
     pub is_hedged: bool,
 }
 
@@ -60,6 +61,8 @@ pub(crate) struct ReadRouter {
     load: Mutex<LoadMeter>,
     sender: Mutex<SenderState>,
     pacer: Pacer,
+    /// By [`ReadClass`], and then by [`ReadRoute::is_hedged`].
+    read_groups: [[ReadGroup; 2]; 3],
     /// What the successors of the local committer have applied, by address.
     successor_versions: Mutex<BTreeMap<String, Option<u64>>>,
 }
@@ -82,8 +85,13 @@ impl ReadRouter {
             load: Mutex::default(),
             sender: Mutex::default(),
             pacer: Pacer::new(),
+            read_groups: Default::default(),
             successor_versions: Mutex::default(),
         })
+    }
+
+    fn get_read_group(&self, class: ReadClass, is_hedged: bool) -> &ReadGroup {
+        &self.read_groups[class as usize][usize::from(is_hedged)]
     }
 
     /// Whether this process is the committer of a branch whose reads belong to other processes.

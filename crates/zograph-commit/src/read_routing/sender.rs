@@ -1,6 +1,7 @@
 //! Chooses the replica for a read, and another if that one is full or has failed.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zograph_cluster::{Peer, Priority, Service, WorkContext};
-use zograph_store::{ClientId, Phase, Task, WorkPermit, record_follower_times};
+use zograph_store::{ClientId, Phase, Refusal, Task, record_follower_times, wait_in_phase};
 
 use super::demand::MIN_BUSY_COUNT;
 use super::hedges::{HedgeDelays, MIN_HEDGE_DELAY};
@@ -24,7 +25,7 @@ use super::{ReadClass, ReadRoute, ReadRouter};
 use crate::context::Health;
 use crate::format::{Epoch, Role};
 use crate::identity::MIN_COPY_TIME;
-use crate::{Counter, Error, ErrorCode, Result};
+use crate::{Counter, Error, ErrorCode, ReadPermit, Result};
 
 /// A read is `throttled` after this many full replicas. It is also the number of silent replicas
 /// after which the next one must first answer a probe.
@@ -84,10 +85,11 @@ fn contains_peer(peers: &[Arc<Peer>], peer: &Peer) -> bool {
     peers.iter().any(|it| it.member().address == peer.member().address)
 }
 
-/// Returns the client of the current read if the [`LoadShedder`] counts reads of `class`. The others have
-/// queues of their own.
-fn find_shed_client(class: ReadClass) -> Option<ClientId> {
-    (class == ReadClass::Normal).then(|| WorkContext::get_current().client)
+/// Returns the client of the current read if the [`LoadShedder`] counts reads with `route`. The others have
+/// queues of their own. Lookups count apart, since replicas can admit them while they refuse other reads.
+fn find_shed_client(route: ReadRoute) -> Option<ClientId> {
+    (route.class == ReadClass::Normal)
+        .then(|| ClientId(WorkContext::get_current().client.0 ^ u64::from(route.is_hedged)))
 }
 
 impl ReadRouter {
@@ -207,7 +209,7 @@ impl ReadRouter {
         route: ReadRoute,
         payload: Bytes,
     ) -> Result<Option<Bytes>> {
-        let (client, runtime) = (find_shed_client(route.class), self.scope.runtime());
+        let (client, runtime) = (find_shed_client(route), self.scope.runtime());
         if client.is_some_and(|it| !self.sender.lock().shedder.admit_read(it, runtime)) {
             return self.abandon_read(Some(self.create_backoff_error(client)));
         }
@@ -366,10 +368,26 @@ impl ReadRouter {
         Error::new(ErrorCode::Throttled, format!("branch {name:?} has too many reads"))
     }
 
-    /// Waits for the permit of a read of `class` that this process runs for its own client.
-    pub(crate) async fn admit_own_read(&self, class: ReadClass) -> Result<Option<WorkPermit>> {
-        let client = find_shed_client(class);
-        let Ok(permit) = self.scope.context.acquire_read_permit(class).await else {
+    /// Waits in the queue of `route` for the current task's client. Only a server, which has thread pools,
+    /// limits the reads of its own process.
+    pub(crate) async fn acquire_read_permit(
+        &self,
+        ReadRoute { class, is_hedged, .. }: ReadRoute,
+    ) -> Result<Option<ReadPermit>, Refusal> {
+        let context = &self.scope.context;
+        if context.options.thread_pools.is_none() {
+            return Ok(None);
+        }
+        let work = WorkContext::from(Priority::Read).with_client(WorkContext::get_current().client);
+        let group = self.get_read_group(class, is_hedged);
+        let acquisition = pin!(context.read_queues.acquire_permit(class, group, &work));
+        wait_in_phase(Phase::Queue, acquisition).await.map(Some)
+    }
+
+    /// Waits for the permit of a read with `route` that this process runs for its own client.
+    pub(crate) async fn admit_own_read(&self, route: ReadRoute) -> Result<Option<ReadPermit>> {
+        let client = find_shed_client(route);
+        let Ok(permit) = self.acquire_read_permit(route).await else {
             self.scope.increment_counter(Counter::RefusedReads);
             return Err(self.record_refusal(client));
         };
@@ -451,6 +469,7 @@ impl ReadRouter {
             branch: self.get_branch_address(),
             payload,
             class: route.class,
+            is_hedged: route.is_hedged,
             client: WorkContext::get_current().client,
             known_head: self.heads.get_latest().map(|it| (it.head.epoch, it.head.sequence)),
             min_sequence: self.heads.guard.get_min_sequence(),

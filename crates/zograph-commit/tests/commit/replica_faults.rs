@@ -265,6 +265,26 @@ async fn a_lookup_that_hangs_on_the_replica_of_a_quiet_branch_goes_to_the_spare(
 }
 
 #[tokio::test(start_paused = true)]
+async fn lookups_are_answered_while_other_reads_hold_all_permits_of_the_replicas() -> Result<()> {
+    const SENDER: usize = 3;
+    let cluster = start_cluster(SENDER).await?;
+    let branch = cluster.get_main(SENDER)?;
+    let read_key = async |key: &'static str, delay_ms, is_hedged| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        let route = ReadRoute { is_hedged, ..ReadRoute::default() };
+        let answer = branch.forward_read(route, || Some(key.into())).await;
+        answer.map(|answer| answer.map(drop).map_err(|error| error.code))
+    };
+    let (stalled_outcomes, lookup_outcomes) = tokio::join!(
+        join_all((0..5000).map(|index| read_key("stalled", index, false))),
+        join_all((0..100).map(|index| read_key("k0", index * 50, true))),
+    );
+    assert!(stalled_outcomes.contains(&Some(Err(ErrorCode::Throttled))));
+    assert_eq!(lookup_outcomes, [Some(Ok(())); 100]);
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_keys_of_a_busy_branch_keep_their_replicas_until_a_lookup_hangs() -> Result<()> {
     const SENDER: usize = 6;
     let cluster = start_address_cluster(SENDER).await?;

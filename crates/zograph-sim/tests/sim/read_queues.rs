@@ -8,7 +8,7 @@ use futures::{FutureExt, TryFutureExt};
 use serde_json::{Value as Json, from_value, json};
 use tokio::time::{sleep, timeout};
 use zograph::{Database, ErrorCode, MAIN_BRANCH};
-use zograph_commit::ReadClass;
+use zograph_commit::{ReadClass, ReadRoute};
 use zograph_sim::environment::{Cluster, ClusterOptions, Hardware, simulate};
 
 use crate::scenario::*;
@@ -40,14 +40,18 @@ fn run_on_single_server<F: Future<Output = ()> + Send + 'static>(scenario: fn(Da
     assert_eq!(report.violations, [""; 0]);
 }
 
-/// Takes all permits of `class`. A first `read` must then wait for them, and a later one is refused.
+fn create_route(class: ReadClass, is_hedged: bool) -> ReadRoute {
+    ReadRoute { class, is_hedged, ..ReadRoute::default() }
+}
+
+/// Takes all permits of reads with `route`. A first `read` must then wait for them, and a later one is refused.
 async fn check_admission<F: Future<Output = zograph::Result<()>>>(
     database: &Database,
-    class: ReadClass,
+    route: ReadRoute,
     read: impl Fn() -> F,
 ) {
     let branch = database.node().get_branch(MAIN_BRANCH).unwrap();
-    let acquire_permit = || branch.admit_own_read(class).now_or_never()?.unwrap();
+    let acquire_permit = || branch.admit_own_read(route).now_or_never()?.unwrap();
     let permits = Vec::from_iter(std::iter::from_fn(acquire_permit));
     let refuse_and_release = async {
         sleep(Duration::from_secs(1)).await;
@@ -62,11 +66,28 @@ fn the_reads_of_the_own_clients_of_a_server_are_throttled_if_its_queue_is_full()
     run_on_single_server(|database| async move {
         let get = json!({"requests": [{"op": "get", "table": "Item", "key": {"id": 1}}]});
         let read = || database.read_json(from_value(get.clone()).unwrap()).map_ok(drop);
-        check_admission(&database, ReadClass::Normal, read).await;
+        check_admission(&database, create_route(ReadClass::Normal, true), read).await;
 
         let query = json!({"query": "MATCH (item:Item) RETURN item.id"});
         let read = || database.encode_query_stream(from_value(query.clone()).unwrap()).map_ok(drop);
-        check_admission(&database, ReadClass::Normal, read).await;
+        check_admission(&database, create_route(ReadClass::Normal, false), read).await;
+    });
+}
+
+#[test]
+fn queries_that_hold_all_permits_do_not_delay_lookups_or_other_branches() {
+    run_on_single_server(|database| async move {
+        database.create_branch(from_value(json!({"branch": "fork"})).unwrap()).await.unwrap();
+        let branch = database.node().get_branch(MAIN_BRANCH).unwrap();
+        let admit_read = || branch.admit_own_read(ReadRoute::default());
+        let _permits = Vec::from_iter(std::iter::from_fn(|| admit_read().now_or_never()?.unwrap()));
+        let get = json!({"requests": [{"op": "get", "table": "Item", "key": {"id": 1}}]});
+        let query = json!({"branch": "fork", "query": "MATCH (item:Item) RETURN item.id"});
+        let reads = futures::future::try_join(
+            database.read_json(from_value(get).unwrap()),
+            database.encode_query_stream(from_value(query).unwrap()),
+        );
+        assert_eq!(timeout(Duration::from_secs(1), reads.map_ok(drop)).await, Ok(Ok(())));
     });
 }
 
@@ -74,7 +95,7 @@ fn the_reads_of_the_own_clients_of_a_server_are_throttled_if_its_queue_is_full()
 fn the_delay_of_a_resend_rises_with_the_share_of_refused_reads() {
     run_on_single_server(|database| async move {
         let branch = database.node().get_branch(MAIN_BRANCH).unwrap();
-        let admit_read = || branch.admit_own_read(ReadClass::Normal);
+        let admit_read = || branch.admit_own_read(ReadRoute::default());
         let _permits = Vec::from_iter(std::iter::from_fn(|| admit_read().now_or_never()?.unwrap()));
         let mut waiter = pin!(admit_read());
         assert!(timeout(Duration::from_secs(1), &mut waiter).await.is_err());
@@ -91,7 +112,7 @@ fn a_dry_run_of_a_merge_waits_for_the_permit_of_a_large_read() {
         database.create_branch(from_value(json!({"branch": "fork"})).unwrap()).await.unwrap();
         let merge = json!({"source": "fork", "dry_run": true});
         let read = || database.merge_branch(from_value(merge.clone()).unwrap()).map_ok(drop);
-        check_admission(&database, ReadClass::Large, read).await;
+        check_admission(&database, create_route(ReadClass::Large, false), read).await;
     });
 }
 
@@ -105,7 +126,7 @@ fn only_large_pages_of_the_feed_wait_for_the_permit_of_a_large_read() {
         // Many commits, and one with many rows.
         for after_version in [3, 303] {
             let read = || read_page(after_version, 1000);
-            check_admission(&database, ReadClass::Large, read).await;
+            check_admission(&database, create_route(ReadClass::Large, false), read).await;
         }
         let branch = database.node().get_branch(MAIN_BRANCH).unwrap();
         let acquire_permit = || branch.admit_large_read().now_or_never()?.unwrap();

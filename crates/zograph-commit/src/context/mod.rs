@@ -5,6 +5,7 @@ mod log_budget;
 mod read_queues;
 mod replica_health;
 mod run_queue;
+mod shedding;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -24,6 +25,7 @@ pub use read_queues::{ReadClass, ReadPermit};
 pub(crate) use read_queues::{ReadGroup, ReadQueues};
 pub(crate) use replica_health::{Health, ReplicaHealth};
 pub(crate) use run_queue::RunQueue;
+pub(crate) use shedding::LoadShedder;
 
 use crate::flow::{PerClass, SenderId};
 use crate::format::Epoch;

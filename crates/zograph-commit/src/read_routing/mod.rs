@@ -13,7 +13,6 @@ mod pacer;
 mod probes;
 mod roles;
 mod sender;
-mod shedding;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,7 +26,6 @@ pub(crate) use messages::{
 use pacer::Pacer;
 pub use roles::BranchRoles;
 use sender::SenderState;
-pub(crate) use shedding::LoadShedder;
 
 use crate::context::{BranchScope, ReadClass, ReadGroup};
 use crate::heads::HeadTracker;

@@ -20,9 +20,8 @@ use super::messages::{
     ConfirmSequence, ForwardRead, ReadOutcome, ReadRequest, ReadResponse, ReplicaSummary,
 };
 use super::probes::{PROBE_INTERVAL, classify_failure};
-use super::shedding::LoadShedder;
 use super::{ReadClass, ReadRoute, ReadRouter};
-use crate::context::Health;
+use crate::context::{Health, LoadShedder};
 use crate::format::{Epoch, Role};
 use crate::identity::MIN_COPY_TIME;
 use crate::{Counter, Error, ErrorCode, ReadPermit, Result};

@@ -14,11 +14,11 @@ use super::Router;
 use super::window::{
     CREDIT_REFRESH_INTERVAL, Claimant, ClientActivity, MIN_SILENCE, SendWindow, Verdict,
 };
+use crate::context::LoadShedder;
 use crate::flow::{Cost, Credit, PerClass, SizeClass};
 use crate::format::{Epoch, StoredHead};
 use crate::heads::POLL_INTERVAL;
 use crate::peer::{PeerRequest, PeerResponse};
-use crate::read_routing::LoadShedder;
 use crate::{Counter, Error, ErrorCode, Result, Write};
 
 /// A request for credit that is unanswered for this long is sent again.

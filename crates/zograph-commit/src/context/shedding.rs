@@ -71,7 +71,7 @@ impl LoadShedder {
     }
 
     /// Returns whether a new read of `client` goes to a replica.
-    pub(super) fn admit_read(&mut self, client: ClientId, runtime: &Runtime) -> bool {
+    pub(crate) fn admit_read(&mut self, client: ClientId, runtime: &Runtime) -> bool {
         let Some(counts) = self.find_counts(client) else { return true };
         let min_refusal_count = MIN_REFUSAL_COUNT.max(counts.answer_count * MIN_REFUSAL_SHARE);
         let is_admitted = counts.refusal_count < min_refusal_count

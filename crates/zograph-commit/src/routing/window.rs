@@ -50,6 +50,8 @@ pub(super) struct SendWindow<Waiter> {
     class: SizeClass,
     credit: Credit,
     granted_at: Instant,
+    /// The units of the last credit from a committer. The backlog that they admitted outlasts a reset.
+    granted_units: usize,
     /// When a committer has last sent a credit.
     answered_at: Option<Instant>,
     /// When a write was last refused.
@@ -58,6 +60,8 @@ pub(super) struct SendWindow<Waiter> {
     /// The part of them that is from light clients.
     light_units: usize,
     waiting_units: usize,
+    /// The part of them that may not be refused. It was in flight before, and so is no new backlog.
+    repeated_units: usize,
     /// By the order of their arrival.
     waiters: BTreeMap<u64, (Claimant, Waiter)>,
     next_waiter_number: u64,
@@ -70,17 +74,25 @@ pub(super) struct ClientActivity {
     halved_at: Instant,
 }
 
+impl Claimant {
+    fn get_repeated_units(self) -> usize {
+        if self.may_be_refused { 0 } else { self.units }
+    }
+}
+
 impl<Waiter> SendWindow<Waiter> {
     pub(super) fn new(class: SizeClass, now: Instant) -> Self {
         Self {
             class,
             credit: class.get_initial_credit(),
             granted_at: now,
+            granted_units: 0,
             answered_at: None,
             refused_at: None,
             in_flight_units: 0,
             light_units: 0,
             waiting_units: 0,
+            repeated_units: 0,
             waiters: BTreeMap::new(),
             next_waiter_number: 0,
         }
@@ -133,7 +145,8 @@ impl<Waiter> SendWindow<Waiter> {
         }
         let max_waiting_count = MAX_WAITING_COUNT << usize::from(claimant.is_light_client);
         let may_queue = claimant.is_light_client
-            && self.waiting_units < self.credit.units * MAX_LIGHT_BACKLOG_FACTOR;
+            && self.waiting_units - self.repeated_units
+                < self.credit.units.max(self.granted_units) * MAX_LIGHT_BACKLOG_FACTOR;
         if self.has_room(claimant) && (self.waiters.is_empty() || claimant.is_light_client) {
             Verdict::Send
         } else if claimant.may_be_refused
@@ -160,18 +173,22 @@ impl<Waiter> SendWindow<Waiter> {
     pub(super) fn add_waiter(&mut self, claimant: Claimant, waiter: Waiter) -> u64 {
         self.next_waiter_number += 1;
         self.waiting_units += claimant.units;
+        self.repeated_units += claimant.get_repeated_units();
         self.waiters.insert(self.next_waiter_number, (claimant, waiter));
         self.next_waiter_number
     }
 
     pub(super) fn remove_waiter(&mut self, number: u64) {
-        self.waiting_units -=
-            self.waiters.remove(&number).map_or(0, |(claimant, _)| claimant.units);
+        if let Some((claimant, _)) = self.waiters.remove(&number) {
+            self.waiting_units -= claimant.units;
+            self.repeated_units -= claimant.get_repeated_units();
+        }
     }
 
     pub(super) fn set_credit(&mut self, credit: Credit, now: Instant) {
         self.credit = credit;
         self.granted_at = now;
+        self.granted_units = credit.units;
         self.answered_at = Some(now);
     }
 
@@ -194,6 +211,7 @@ impl<Waiter> SendWindow<Waiter> {
             && let Some((_, (claimant, waiter))) = self.waiters.pop_first()
         {
             self.waiting_units -= claimant.units;
+            self.repeated_units -= claimant.get_repeated_units();
             self.add_in_flight(claimant);
             sendable.push((claimant, waiter));
         }

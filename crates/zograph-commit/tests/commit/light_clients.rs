@@ -35,13 +35,22 @@ async fn offer_writes(
     errors.into_iter().flatten().collect()
 }
 
-/// The heavy clients offer four times the capacity through the nodes 1 to 4.
 async fn check_light_client(
     heavy_count: u64,
     light_nodes: Range<u64>,
     fails_committer: bool,
 ) -> Result<()> {
-    for seed in 0..SEED_COUNT {
+    check_seeds(0..SEED_COUNT, heavy_count, light_nodes, fails_committer).await
+}
+
+/// The heavy clients offer four times the capacity through the nodes 1 to 4.
+async fn check_seeds(
+    seeds: Range<u64>,
+    heavy_count: u64,
+    light_nodes: Range<u64>,
+    fails_committer: bool,
+) -> Result<()> {
+    for seed in seeds {
         let options = NodeOptions { max_pending_requests: 256, ..NodeOptions::default() };
         let cluster = Cluster::start(seed, Profile::S3, 6, true, options).await?;
         let fail_committer = async {
@@ -82,4 +91,10 @@ async fn a_light_client_is_not_refused_on_a_server_of_its_own() -> Result<()> {
 #[tokio::test(start_paused = true)]
 async fn a_light_client_is_not_refused_during_a_takeover() -> Result<()> {
     check_light_client(12, 1..5, true).await
+}
+
+/// In about one seed of 20, writes that passed for light fill the reserve when the epoch ends.
+#[tokio::test(start_paused = true)]
+async fn a_new_epoch_keeps_the_backlog_of_light_clients() -> Result<()> {
+    check_seeds(SEED_COUNT..60, 12, 1..5, true).await
 }

@@ -12,10 +12,10 @@ request. Other clients, and integers that are near no key, are unaffected.
 
 **Failed attempt.** The first version read digits in every string, and scanned edges only if the first page had an old key. A model tester had a
 write ID refused, and changed the wrong edge behind 1,100 new ones. The second scanned the edges for any mention of `_id`, so a write of a time
-in nanoseconds took 15 s. The third skipped that scan for every `toInteger` and `toString`, also of the rounded number; the fourth for neither if the argument was a variable. Now the scan is skipped unless the request has no key as text, or converts a field that holds such a number.
-The fifth missed a number that `UNWIND` had bound to another name, beside any string of digits. Variables that `AS` or `IN` binds to such a field now count too.
+in nanoseconds took 15 s. The third skipped that scan for every `toInteger` and `toString`, also of the rounded number; the fourth for neither if the argument was a variable. The fifth skipped it beside any string of digits, unless it saw the number converted, and so missed one that `UNWIND` had bound to another name.
+The sixth followed such names, and missed later elements of a list, nested fields, nested comments and escaped backticks. Now the scan is skipped only if the argument of `toInteger` names a field that holds text.
 
-**What remains.** Only the latest version and 256 integers of a request are examined, and no edges behind 65,536 with new keys. Edges are not examined for a computed property name, or if the statement turns the number into text without `toString`, or passes it through a computed value before `toInteger` while the request has a string of digits.
+**What remains.** Only the latest version and 256 integers of a request are examined, and no edges behind 65,536 with new keys. Edges are not examined for a computed property name, or if the statement turns the number into text without `toString`, or if one list or name holds both text and such a number.
 A rounding client with another `User-Agent` or none, or behind MCP, is not recognized. Take two rows with the keys
 4611686018427388905 (A) and 4611686018427389000 (B). Such a client that has read A sends the same bytes as an exact client that has read B, so every
 rule affects both.

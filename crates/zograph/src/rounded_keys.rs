@@ -31,7 +31,16 @@ fn find_comment_end(text: &[u8]) -> Option<usize> {
     let position = match text {
         [b'/', b'/', content @ ..] => content.iter().position(|byte| matches!(byte, b'\n' | b'\r')),
         [b'/', b'*', content @ ..] => {
-            content.windows(2).position(|it| it == b"*/").map(|it| it + 2)
+            // Block comments nest.
+            let (mut offset, mut depth) = (0, 1);
+            while depth > 0 && offset < content.len() {
+                (offset, depth) = match content[offset..] {
+                    [b'/', b'*', ..] => (offset + 2, depth + 1),
+                    [b'*', b'/', ..] => (offset + 2, depth - 1),
+                    _ => (offset + 1, depth),
+                };
+            }
+            Some(offset)
         }
         _ => return None,
     };
@@ -44,18 +53,15 @@ fn visit_tokens<'a>(mut text: &'a [u8], quotes: &[u8], mut visit: impl FnMut(&'a
     let is_word = |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_';
     while let [first, remainder @ ..] = text {
         let mut length = 1;
-        if quotes.contains(first) {
+        if quotes.contains(first) || *first == b'`' {
             while text.get(length).is_some_and(|byte| byte != first) {
                 length += 1 + usize::from(text[length] == b'\\');
             }
+            let name = &text[1..text.len().min(length)];
             length = text.len().min(length + 1);
-            visit(&text[..length]);
+            visit(if *first == b'`' { name } else { &text[..length] });
         } else if let Some(end) = find_comment_end(text) {
             length = end;
-        } else if *first == b'`' {
-            let name = remainder.split(|byte| *byte == b'`').next().unwrap_or_default();
-            length = text.len().min(name.len() + 2);
-            visit(name);
         } else if is_word(first)
             || *first == b'.' && remainder.first().is_some_and(u8::is_ascii_digit)
         {
@@ -74,33 +80,44 @@ pub struct RoundedIntegers {
     names_edge_key: bool,
 }
 
-/// Returns whether `statement` may compare the `_id` of an edge with a number. That excludes
-/// `toString(e._id)`, and with `has_text_key` also `_id = toInteger(...)`, unless it converts a number
-/// or one of the `number_fields`, or a variable that `AS` or `IN` binds to one.
-fn uses_edge_key_as_number(
-    statement: &str,
-    has_text_key: bool,
-    number_fields: &BTreeSet<&[u8]>,
-) -> bool {
-    let mut tokens = Vec::new();
-    visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
-    let has_token = |index: usize, is_match: &dyn Fn(&[u8]) -> bool| {
-        tokens.get(index).is_some_and(|it| is_match(it))
-    };
-    let is_call =
-        |index, name: &str| has_token(index, &|it| it.eq_ignore_ascii_case(name.as_bytes()));
-    let is_key = |index| has_token(index, &|it| remove_quotes(it) == GENERATED_KEY.as_bytes());
-    let mut number_fields = number_fields.clone();
+/// The names of the fields of a request, by their value or the first element of their list.
+#[derive(Default)]
+struct FieldNames<'a> {
+    /// An integer above 2^53.
+    numbers: BTreeSet<&'a [u8]>,
+    /// A string of digits.
+    texts: BTreeSet<&'a [u8]>,
+}
+
+/// Returns `fields` with the variables that `AS` or `IN` binds to one of them in `tokens`.
+fn add_bound_variables<'a>(fields: &BTreeSet<&'a [u8]>, tokens: &[&'a [u8]]) -> BTreeSet<&'a [u8]> {
+    let mut names = fields.clone();
     for window in tokens.windows(3) {
         let (source, variable) = match *window {
             [source, word, variable] if word.eq_ignore_ascii_case(b"AS") => (source, variable),
             [variable, word, source] if word.eq_ignore_ascii_case(b"IN") => (source, variable),
             _ => continue,
         };
-        if number_fields.contains(source) {
-            number_fields.insert(variable);
+        if names.contains(source) {
+            names.insert(variable);
         }
     }
+    names
+}
+
+/// Returns whether `statement` may compare the `_id` of an edge with a number. That excludes
+/// `toString(e._id)`, and `_id = toInteger(...)` of a string literal or of a field that holds text.
+fn uses_edge_key_as_number(statement: &str, fields: &FieldNames) -> bool {
+    let mut tokens = Vec::new();
+    visit_tokens(statement.as_bytes(), b"\"'", |token| tokens.push(token));
+    let [number_fields, text_fields] =
+        [&fields.numbers, &fields.texts].map(|it| add_bound_variables(it, &tokens));
+    let has_token = |index: usize, is_match: &dyn Fn(&[u8]) -> bool| {
+        tokens.get(index).is_some_and(|it| is_match(it))
+    };
+    let is_call =
+        |index, name: &str| has_token(index, &|it| it.eq_ignore_ascii_case(name.as_bytes()));
+    let is_key = |index| has_token(index, &|it| remove_quotes(it) == GENERATED_KEY.as_bytes());
     let is_number =
         |it: &[u8]| number_fields.contains(it) || it.first().is_some_and(u8::is_ascii_digit);
     let converts_number =
@@ -109,7 +126,10 @@ fn uses_edge_key_as_number(
     let is_exact = |index: usize| {
         let is_formatted = is_call(index.wrapping_sub(2), "toString")
             && !is_call(index.wrapping_sub(3), "toInteger");
-        let is_text = has_text_key || has_token(index + 2, &|it| remove_quotes(it) != it);
+        let is_text = has_token(index + 2, &|it| remove_quotes(it) != it)
+            || [2, 3]
+                .iter()
+                .any(|offset| has_token(index + offset, &|it| text_fields.contains(it)));
         is_formatted && !formats_number
             || is_call(index + 1, "toInteger") && is_text && !converts_number(index + 1)
     };
@@ -133,15 +153,17 @@ impl RoundedIntegers {
     pub fn find_integers(json: &[u8]) -> Option<Self> {
         let (mut found, mut is_exact, mut is_statement) = (Self::default(), false, false);
         let (mut has_key_field, mut has_endpoint_field) = (false, false);
-        // The names of the fields whose value is one of the integers.
-        let (mut number_fields, mut previous_token) = (BTreeSet::new(), &[][..]);
-        let (mut statements, mut has_text_key) = (Vec::new(), false);
+        let (mut fields, mut previous_token) = (FieldNames::default(), &[][..]);
+        let mut statements = Vec::new();
         visit_tokens(json, b"\"", |token| {
             let is_digits = |text: &[u8]| !text.is_empty() && text.iter().all(u8::is_ascii_digit);
-            has_text_key |= token.starts_with(b"\"") && is_digits(remove_quotes(token));
+            let is_text = token.starts_with(b"\"") && is_digits(remove_quotes(token));
+            if is_text && fields.texts.len() < MAX_INTEGER_COUNT {
+                fields.texts.insert(remove_quotes(previous_token));
+            }
             is_exact |= found.add_token(token);
-            if parse_large_integer(token).is_some() && number_fields.len() < MAX_INTEGER_COUNT {
-                number_fields.insert(remove_quotes(previous_token));
+            if parse_large_integer(token).is_some() && fields.numbers.len() < MAX_INTEGER_COUNT {
+                fields.numbers.insert(remove_quotes(previous_token));
             }
             previous_token = token;
             has_key_field |= token == b"\"_id\"";
@@ -156,9 +178,7 @@ impl RoundedIntegers {
             return None;
         }
         found.names_edge_key = has_key_field && has_endpoint_field
-            || statements
-                .iter()
-                .any(|it| uses_edge_key_as_number(it, has_text_key, &number_fields));
+            || statements.iter().any(|it| uses_edge_key_as_number(it, &fields));
         Some(found)
     }
 

@@ -35,7 +35,9 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
     };
     let create_list_query = |start: &str, condition: &str| {
         let query = format!("{start} (n)-[e:Link]->() WHERE {condition} RETURN n.line");
-        json!({"query": query, "parameters": {"ids": [edge_key], "note": "42"}})
+        let parameters = json!({"ids": [edge_key], "mixed": [1, edge_key], "note": "42",
+            "row": {"edge": {"key": edge_key}}});
+        json!({"query": query, "parameters": parameters})
     };
     let update = json!({"op": "update", "table": "Note", "key": {"_id": key}, "set": {"line": 0}});
     for (path, body) in [
@@ -50,6 +52,10 @@ async fn javascript_client_cannot_name_another_row_with_a_rounded_key() {
         ("/v1/query", create_edge_query("e._id = toInteger('' + $id)")),
         ("/v1/query", create_list_query("UNWIND $ids AS id MATCH", "e._id = toInteger(id)")),
         ("/v1/query", create_list_query("MATCH", "any(id IN $ids WHERE e._id = toInteger(id))")),
+        ("/v1/query", create_list_query("UNWIND $mixed AS id MATCH", "e._id = toInteger(id)")),
+        ("/v1/query", create_list_query("MATCH", "e._id = toInteger($row.edge.key)")),
+        ("/v1/query", create_edge_query("/* /* old */ it's */ e._id = $id")),
+        ("/v1/query", create_edge_query(r"{`a\`b`: true}.`a``b` AND e._id = $id")),
         ("/v1/commit", json!({"mutations": [update]})),
     ] {
         for agent in ["node", "axios/1.7.2"] {

@@ -16,5 +16,5 @@ class for that holder. The test now has a seed. A first replacement accepted tha
 request or write, after three refusals of one holder in that class, and the failing sequence is a test of its own.
 
 The check of the OpenAPI document failed once in CI, after it had passed on the same tree. Its generator takes values from earlier responses, so a seed does not fix the requests. It asked the feed for the
-version after the latest with `wait_s=10`, and its own timeout was 10 s. The server was right to wait. The timeout is now the clients' 35 s, above the longest wait of 20 s. The generator's health check of its own
-speed is off, and `hypothesis` is pinned. 24 seeds then passed beside other load.
+version after the latest with `wait_s=10`, and its own timeout was 10 s. The server was right to wait. The feed's timeout is now the clients' 35 s, above its longest wait of 20 s. A reviewer rejected that timeout for all operations as less strict. The generator's health check of its own
+speed is off, and `hypothesis` is pinned. With 35 s for all operations, 24 seeds passed beside other load.

@@ -66,10 +66,11 @@ proptest! {
     }
 }
 
-#[test]
-fn three_refused_moves_give_a_turn_only_to_their_request_and_in_their_class() {
+#[tokio::test(start_paused = true)]
+async fn three_refused_moves_give_a_turn_only_to_their_request_and_in_their_class() {
     let budget = MemoryBudget::new(CAPACITY_BYTES);
     let mut request = budget.try_reserve(MemoryClass::Request, 1_000).unwrap();
+    let mut earlier_write = budget.try_reserve(MemoryClass::Write, 1).unwrap();
     let other_write = fill_class(&budget, MemoryClass::Write);
     for byte_count in [20_000, 20_001, 20_002] {
         assert!(request.try_move(MemoryClass::Write, byte_count).is_err());
@@ -80,7 +81,10 @@ fn three_refused_moves_give_a_turn_only_to_their_request_and_in_their_class() {
     for class in CLASSES.into_iter().filter(|&class| class != MemoryClass::Write) {
         budget.try_reserve(class, 2_000).unwrap();
     }
+    earlier_write.try_resize(2_000).unwrap();
     request.try_move(MemoryClass::Write, 20_000).unwrap();
+    drop(request);
+    budget.try_reserve(MemoryClass::Write, 2_000).unwrap();
 }
 
 #[test]

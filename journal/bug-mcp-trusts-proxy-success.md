@@ -6,6 +6,6 @@
 
 **Cause.** The tools took any JSON for a result. The other clients decode typed replies.
 
-**Fix.** The reply of a write or of `get_write` must have a `version`. Otherwise a write's outcome is decided by its status call. Other reads still pass on whatever JSON they get.
+**Fix.** The reply of a write, of `get_write` or of a statement must have a `version`. Otherwise a write's outcome is decided by its status call. The first version missed a transaction that only checks rows, as a model tester of the fix found. The other reads still pass on whatever JSON they get.
 
 **Test.** `a_reply_without_a_version_is_no_receipt`.

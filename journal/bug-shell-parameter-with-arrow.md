@@ -6,6 +6,6 @@
 
 **Cause.** The assignment is split at the first `=`, and any value that is not JSON is a string.
 
-**Fix.** The shell refuses `=>`. Such a string can be given in JSON's quotes. The option `--parameter` is unchanged, since scripts may rely on it.
+**Fix.** The shell refuses `=>` after a name without a type. Such a string can be given in JSON's quotes. The option `--parameter` is unchanged, since scripts may rely on it.
 
 **Test.** `a_parameter_with_an_arrow_is_refused`.

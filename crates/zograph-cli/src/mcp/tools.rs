@@ -30,12 +30,12 @@ fn parse_timeout(value: &Value) -> zograph::Result<Duration> {
     )
 }
 
-/// A reply that says that a write has committed. A proxy's own JSON with status 200 has no `version`.
+/// The reply of a write or a statement. A proxy's own JSON with status 200 has no `version`.
 #[derive(serde::Deserialize)]
 #[serde(try_from = "PlainJson")]
-struct ReceiptJson(Value);
+struct VersionedJson(Value);
 
-impl TryFrom<PlainJson> for ReceiptJson {
+impl TryFrom<PlainJson> for VersionedJson {
     type Error = &'static str;
 
     fn try_from(PlainJson(reply): PlainJson) -> Result<Self, Self::Error> {
@@ -116,11 +116,11 @@ impl Endpoint {
             arguments.insert("read_only".to_owned(), true.into());
         }
         let (method, path) = (self.method.clone(), self.path);
-        if is_read && self.name != "get_write" {
+        if !self.is_write && !matches!(self.name, "get_write" | "query") {
             let PlainJson(response) = client.call_endpoint(method, path, &arguments).await?;
             return Ok(response);
         }
-        let ReceiptJson(response) = match is_read {
+        let VersionedJson(response) = match is_read {
             true => client.call_endpoint(method, path, &arguments).await?,
             false => client.send_write(method, path, &arguments).await?,
         };

@@ -209,7 +209,12 @@ async fn a_reply_without_a_version_is_no_receipt() {
     let write_script = vec![("/v1/commit", foreign_reply.clone()), ("/v1/write-status", status)];
     for (name, arguments, script) in [
         ("commit", json!({"mutations": build_increment()}), write_script),
-        ("get_write", json!({"write_id": "w"}), vec![("/v1/writes", foreign_reply)]),
+        ("get_write", json!({"write_id": "w"}), vec![("/v1/writes", foreign_reply.clone())]),
+        (
+            "transaction",
+            json!({"statements": [{"query": "RETURN 1", "expected_rows": [[2]]}]}),
+            vec![("/v1/transaction", foreign_reply)],
+        ),
     ] {
         let server = ScriptedServer::start(script).await;
         let outcome = call_tool(&connect_session(&server).await, name, arguments).await;

@@ -1,6 +1,8 @@
 //! The interactive shell.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -143,7 +145,8 @@ pub(super) async fn run_shell(
     output: Output,
 ) -> Result<()> {
     let _guard = ModeGuard::clear_flags(LocalFlags::ICANON)?;
-    let _task = zograph::Runtime::system().spawn(watch_resumptions()?);
+    let is_editing = Arc::new(AtomicBool::new(false));
+    let _task = zograph::Runtime::system().spawn(watch_resumptions(is_editing.clone())?);
     let history_config = Config::builder().max_history_size(HISTORY_LENGTH)?.build();
     let mut editor = create_editor(FileHistory::with_config(&history_config))?;
     let history_path = get_history_path();
@@ -158,7 +161,8 @@ pub(super) async fn run_shell(
     loop {
         let prompt = if input.is_empty() { shell.format_prompt() } else { "... ".to_owned() };
         // The editor restores the mode that it finds, so it must not wait for the task above.
-        leave_canonical_mode();
+        leave_canonical_mode(LocalFlags::empty());
+        is_editing.store(!is_plain_terminal(), Ordering::Relaxed);
         // An embedded committer keeps running while the terminal is read.
         let line;
         (editor, line) = tokio::task::spawn_blocking(move || {
@@ -170,6 +174,7 @@ pub(super) async fn run_shell(
             (editor, line)
         })
         .await?;
+        is_editing.store(false, Ordering::Relaxed);
         match line {
             Ok(line) => input += &(line + "\n"),
             Err(ReadlineError::Interrupted) => {
@@ -306,7 +311,8 @@ impl Shell<'_> {
                 (template.branch, template.version, template.tag) = (branch.to_owned(), None, None)
             }
             (":parameter" | ":param", assignment) => {
-                if assignment.split_once('=').is_some_and(|(_, value)| value.starts_with('>')) {
+                let (name, value) = assignment.split_once('=').unwrap_or_default();
+                if value.starts_with('>') && !name.contains(':') {
                     bail!("expected NAME=VALUE, not `=>`; quote a string that starts with `>`");
                 }
                 let (name, value) = parse_parameter(assignment)?;

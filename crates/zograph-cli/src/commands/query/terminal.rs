@@ -2,6 +2,8 @@
 //! shell leaves that mode for as long as it runs.
 
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use nix::sys::termios::{
@@ -44,26 +46,33 @@ fn is_in_background() -> bool {
     tcgetpgrp(io::stdin()).is_ok_and(|group| group != getpgrp())
 }
 
-/// Does nothing in the background, where a change of the mode would stop the process.
-pub(super) fn leave_canonical_mode() {
+/// Clears `other_flags` too. Does nothing in the background, where a change of the mode would stop
+/// the process.
+pub(super) fn leave_canonical_mode(other_flags: LocalFlags) {
     if !is_in_background()
         && let Ok(mode) = tcgetattr(io::stdin())
         && mode.local_flags.contains(LocalFlags::ICANON)
     {
-        let _ = set_mode_without(mode, LocalFlags::ICANON);
+        let _ = set_mode_without(mode, LocalFlags::ICANON | other_flags);
     }
 }
 
 /// Returns a task that leaves canonical mode after each `SIGCONT`. The parent shell sets that mode
-/// when it suspends this process, and does not restore the earlier one.
-pub(super) fn watch_resumptions() -> io::Result<impl Future<Output = ()>> {
+/// when it suspends this process, and does not restore the earlier one. While `is_editing`, the
+/// editor must get Ctrl-C as a key, since a signal would leave the line that it has read.
+pub(super) fn watch_resumptions(
+    is_editing: Arc<AtomicBool>,
+) -> io::Result<impl Future<Output = ()>> {
     let mut resumptions = signal(SignalKind::from_raw(nix::libc::SIGCONT))?;
     Ok(async move {
         while resumptions.recv().await.is_some() {
             while is_in_background() {
                 tokio::time::sleep(FOREGROUND_POLL_INTERVAL).await;
             }
-            leave_canonical_mode();
+            leave_canonical_mode(match is_editing.load(Ordering::Relaxed) {
+                true => LocalFlags::ISIG | LocalFlags::IEXTEN | LocalFlags::ECHO,
+                false => LocalFlags::empty(),
+            });
         }
     })
 }

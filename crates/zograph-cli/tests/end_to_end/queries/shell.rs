@@ -109,7 +109,7 @@ async fn a_pasted_command_ends_with_its_line() {
 #[tokio::test]
 async fn a_parameter_with_an_arrow_is_refused() {
     let (cluster, mut terminal) = start_shell_with_table().await;
-    terminal.send_keys(":param path=\">a=>b\"\r:param path => 'c'\r").await;
+    terminal.send_keys(":param path:string=>a=>b\r:param path => 'c'\r").await;
     terminal.send_keys("CREATE (:File {path: $path});\rRETURN 'end' + 'ed';\r").await;
     let output = terminal.read_until("ended").await;
     assert_eq!(list_paths(&cluster).await, json!([[">a=>b"]]));
@@ -233,4 +233,24 @@ async fn the_shell_leaves_canonical_mode_again_after_a_suspension() {
         assert!(Instant::now() < deadline, "the terminal is still in canonical mode");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+}
+
+#[tokio::test]
+async fn an_interrupt_discards_the_line_after_a_suspension_at_the_prompt() {
+    let (cluster, mut terminal) = start_shell_with_table().await;
+    let mut mode = tcgetattr(&terminal.keyboard).unwrap();
+    mode.local_flags.insert(LocalFlags::ICANON | LocalFlags::ISIG);
+    tcsetattr(&terminal.keyboard, SetArg::TCSANOW, &mode).unwrap();
+    let process_id = Pid::from_raw(terminal.shell.id().unwrap() as i32).unwrap();
+    kill_process(process_id, Signal::CONT).unwrap();
+    let deadline = Instant::now() + OUTPUT_TIMEOUT;
+    while tcgetattr(&terminal.keyboard).unwrap().local_flags.contains(LocalFlags::ICANON) {
+        assert!(Instant::now() < deadline, "the terminal is still in canonical mode");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    terminal.send_keys("CREATE (:File {path: 'cancelled'});").await;
+    terminal.read_until("});").await;
+    terminal.send_keys("\x03\r").await;
+    terminal.synchronize_input().await;
+    assert_eq!(list_paths(&cluster).await, json!([]));
 }

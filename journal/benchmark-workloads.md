@@ -160,3 +160,12 @@ The targets are a commit p99 of 220 ms in every minute, 350 ms with faults, 1 Gi
 Compacting 960 M rows took 288 s†. The largest server is the one that compacts, and `compact --parallelism` trades its memory against time.
 
 In the manual's comparison with Delta Lake and Lance, 16 servers of 0.1.0 reached 9,959 commits/s with a p99 of 231 ms, and none failed.
+
+### Request cost
+
+For 30 days of release 0.1.0, at $0.005 per 1,000 puts or listings and $0.0004 per 1,000 gets:
+
+| Load | Puts, listings and gets per commit | Cost |
+|---|---|--:|
+| 100 commits/s | 0.81, 0.04, 0.50 | $1,160 |
+| `day --scale 1` without pause, so with compaction always running | 1.14, 0.14, 21.1 | $3,850 |

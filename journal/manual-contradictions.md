@@ -40,7 +40,7 @@ A model reviewer listed 22 places. This is the state of each in 0.3.0. **Weaker*
 | A saved write appears in the history | **Weaker** after the branch's deletion, when its log is 404. A status call still names the write's version. Released programs rely on the 404 |
 | The stated retention | Kept, since the requirement is for pinned versions, and no setting shortens a pin. The promise now names the current setting. The rows that a write query returned are no part of a version |
 | Never silently merged | A large import skips only files for which that is a serial order, and lists them in its receipt. Generated keys are a row of their own below |
-| Scale | **Weaker.** Commits and reads were [measured again](cost-of-fixes.md) on 960 M rows. Loads and compaction beside them have run at that size only with 0.1.0, and no cloud store was tested |
+| Scale | **Weaker.** Commits and reads were [measured again](cost-of-fixes.md) on 960 M rows, the whole workload on 240 M, and so was the compaction of 14 fragments. The whole workload has run on 960 M rows only with 0.1.0, and no cloud store was tested |
 | Generated keys | [Fixed](bug-lost-key-counter-repeats-keys.md) for the loss of one counter. **Weaker** if both are lost, which all three pages and the README now say |
 | What a job delays | The changelog and the pages on queries and maintenance no longer say "only": very large jobs, and those that have failed three times, delay more |
 | Every write lands | [Slow jobs](bug-slow-job-never-lands.md) and [small merges](bug-merge-lease-omits-keys.md) now land. **Weaker** for a job that needs over six plans or 32 submissions, which is now listed as a spurious conflict |
@@ -49,7 +49,7 @@ A model reviewer listed 22 places. This is the state of each in 0.3.0. **Weaker*
 | Rights on jobs | All pages require the rights that start the job |
 | Restoring the tokens | The manual names the key that a backup uses |
 | Overwritten objects | The list has `cluster/members` |
-| Failover on real machines | The bound of 3 s is stated for the simulator. The figures from before the replicas [left the manual](failover.md#a-failed-committer) |
+| Failover on real machines | The bound of 3 s is stated for the simulator. The figures from before the replicas [left the manual](failover.md#a-failed-committer), which has new ones of a small cluster |
 | Which build was measured | `performance.md` has figures of 0.3.0, and an index of the others, which moved to the journal. Those that other pages need name their release. The README states the size of each graph |
 | Restarts | "Freely" became "with no loss", with a link to the known delay after a restart of all servers under load |
 | Never a mixture | The page on restores links to its exceptions, which are known issues: a commit in flight, and the cursors, forks and merges of `88436a9` |

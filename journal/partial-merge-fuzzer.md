@@ -28,6 +28,5 @@ unavailable. The history then continued past refusals, which is how it found the
 
 | Case | What is known |
 |---|---|
-| `zograph-sim --topology partial --seed 930291` | It also fails without the fixes above. A side had lost an account in a merge that resolved a dangling link of it. Both bases' merge has that account, and a later merge with `on_conflict=source` restores it, which the model does not. By reading only: the log lists just the link as resolved, so the account conflicts as the manual says, while the model counts it as resolved too |
 | A partial merge job failed with "commits kept changing the merged rows" after six plans | Seen once, with seed 91002 of the fuzzer of jobs beside up to 24 other operations. It did not recur in over 200 partial merge jobs |
 | The fuzzer of imports reports hundreds of differences | It takes the deletion markers of `--prune` for files, and reports none without them |

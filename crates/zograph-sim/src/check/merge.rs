@@ -35,6 +35,10 @@ pub(super) type Ambiguity = BTreeSet<Option<ColumnId>>;
 /// The dropped tables and columns whose rows or values the other side has changed.
 pub(super) type ModifiedItems = BTreeSet<(Table, Option<ColumnId>)>;
 
+/// The rows that a resolution has decided; `None` is a definition. For a dangling link, that is the
+/// restored account or else the dropped link.
+pub(super) type ResolvedRows = BTreeSet<Option<(Table, Key)>>;
+
 struct Merger<'a> {
     on_conflict: OnConflict,
     modified_items: &'a ModifiedItems,
@@ -271,8 +275,8 @@ impl Merged {
         [source, target]: [&Tables; 2],
         on_conflict: OnConflict,
         unifies_added: bool,
-    ) -> Result<Tables, ErrorCode> {
-        let mut merged = Tables::default();
+    ) -> Result<(Tables, ResolvedRows), ErrorCode> {
+        let (mut merged, mut resolved_rows) = (Tables::default(), ResolvedRows::new());
         let sides = [source, target].map(|side| Self::from(side.clone()));
         let groups = Table::ALL.into_iter().flat_map(|table| {
             let groups = self.group_sides(table, [source, target], unifies_added);
@@ -281,11 +285,18 @@ impl Merged {
         for (table, (base, states)) in groups {
             let base = if states[0].is_some() { base } else { &Self::default() };
             let modified_items = &base.list_modified_items(sides.each_ref());
-            let mut merger = Merger { on_conflict, modified_items, has_unresolved_conflict: false };
-            let schema = merger.merge_schema(table, states.map(|state| Some(&state?.schema)));
-            if merger.has_unresolved_conflict {
+            let [(schema, is_refused), (_, has_conflict)] =
+                [on_conflict, OnConflict::Fail].map(|on_conflict| {
+                    let mut merger =
+                        Merger { on_conflict, modified_items, has_unresolved_conflict: false };
+                    let schema =
+                        merger.merge_schema(table, states.map(|state| Some(&state?.schema)));
+                    (schema, merger.has_unresolved_conflict)
+                });
+            if is_refused {
                 return Err(Conflict);
             }
+            resolved_rows.extend(has_conflict.then_some(None));
             let Some(schema) = schema else { continue };
             let mut state = TableState { schema, ..unite_identities(states) };
             for key in list_keys(&states[1..]) {
@@ -296,6 +307,7 @@ impl Merged {
                 if !conflicts.is_empty() && !is_resolved {
                     return Err(Conflict);
                 }
+                resolved_rows.extend((!conflicts.is_empty()).then_some(Some((table, key))));
                 state.rows.extend(row.map(|row| (key, state.schema.complete_row(&row))));
             }
             if merged.0.insert(table, state).is_some() {
@@ -303,7 +315,7 @@ impl Merged {
             }
         }
         if on_conflict == OnConflict::Fail {
-            return merged.check_endpoints();
+            return Ok((merged.check_endpoints()?, resolved_rows));
         }
         // A dangling link gets its account back if the winning side has it, and is dropped otherwise.
         let winner = select_side([target, source, target], on_conflict);
@@ -311,14 +323,19 @@ impl Merged {
         let accounts = merged.0.entry(Table::Account).or_default();
         for key in links.rows.keys().flat_map(|&(from, to)| [(from, 0), (to, 0)]) {
             if let Some(row) = winner.get(Table::Account)?.rows.get(&key) {
-                accounts.rows.entry(key).or_insert_with(|| accounts.schema.complete_row(row));
+                accounts.rows.entry(key).or_insert_with(|| {
+                    resolved_rows.insert(Some((Table::Account, key)));
+                    accounts.schema.complete_row(row)
+                });
             }
         }
         links.rows.retain(|&(from, to), _| {
-            [from, to].iter().all(|&id| accounts.rows.contains_key(&(id, 0)))
+            let has_accounts = [from, to].iter().all(|&id| accounts.rows.contains_key(&(id, 0)));
+            resolved_rows.extend((!has_accounts).then_some(Some((Table::Link, (from, to)))));
+            has_accounts
         });
         merged.0.insert(Table::Link, links);
-        Ok(merged)
+        Ok((merged, resolved_rows))
     }
 
     /// Returns the merged row and its conflicts. Only the columns of `schema` count, and a side that

@@ -1,11 +1,11 @@
 //! The rows and definitions of a merge base that depend on the order in which its bases were merged.
 //! The rules are those of the table under "Merges" in `docs/branches.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use super::merge::{AMBIGUOUS_NAME, Merged, list_keys};
+use super::merge::{AMBIGUOUS_NAME, Merged, ResolvedRows, list_keys};
 use super::model::{Incarnation, State};
-use super::outcomes::{ExpiryCheck, Outcome};
+use super::outcomes::ExpiryCheck;
 use super::tables::identity::{Renames, group_tables};
 use super::tables::{ColumnId, Key, Row, TableState, Tables};
 use super::timeline::Timelines;
@@ -67,23 +67,6 @@ impl Merged {
         self.mark_replaced_value(row, column);
         self.ambiguous_rows.entry(row).or_default().insert(column);
     }
-}
-
-/// Lists the rows in which the `outcomes` of the two resolutions of a merge differ, or `None` if their
-/// definitions do.
-pub(super) fn list_resolved_rows(outcomes: [Outcome; 2]) -> BTreeSet<Option<(Table, Key)>> {
-    let [Ok(Some(first)), Ok(Some(second))] = outcomes else { return [None].into() };
-    if !first.tables.has_equal_schema(&second.tables) {
-        return [None].into();
-    }
-    let mut rows = BTreeSet::new();
-    for table in Table::ALL {
-        let keys = list_keys(&[&first, &second].map(|state| state.tables.get(table).ok()));
-        let differs =
-            |key: &Key| first.tables.find_row(table, *key) != second.tables.find_row(table, *key);
-        rows.extend(keys.into_iter().filter(differs).map(|key| Some((table, key))));
-    }
-    rows
 }
 
 impl Timelines {
@@ -169,7 +152,7 @@ struct SideHistory {
     /// That of each span.
     incarnations: Vec<Incarnation>,
     has_resolution: bool,
-    resolved_rows: BTreeSet<Option<(Table, Key)>>,
+    resolved_rows: ResolvedRows,
 }
 
 impl SideHistory {

@@ -10,7 +10,6 @@ use zograph::branches::OnConflict;
 
 use super::merge::Merged;
 use super::merge_orders::list_orders;
-use super::merge_orders::list_resolved_rows;
 use super::model::{Ancestry, State, extend_ancestry, intersect_ancestries};
 use super::tables::Tables;
 use super::tables::identity::{Renames, match_columns, unify_added_columns};
@@ -51,7 +50,7 @@ impl<'a> Sides<'a> {
         let source_tables = source.tables.clone().rename_ids(&renames);
         let sides = [&source_tables, &target.tables];
         let modified_items = base.list_modified_items(sides.map(|it| it.clone().into()).each_ref());
-        let mut tables = base.merge_sides(sides, on_conflict, unifies_added)?;
+        let (mut tables, resolved_rows) = base.merge_sides(sides, on_conflict, unifies_added)?;
         for state in tables.0.values_mut() {
             state.aliases = renames.clone();
             state.aliases.retain(|alias, id| alias != id && state.schema.columns.contains_key(id));
@@ -63,6 +62,7 @@ impl<'a> Sides<'a> {
         ];
         let mut state = target.create_successor(target.get_version() + 1, tables);
         state.events.extend(events.into_iter().filter(|event| event.0).map(|event| event.1));
+        state.resolved_rows = resolved_rows;
         state.add_source(source);
         Ok(Some(state))
     }
@@ -174,17 +174,9 @@ impl Timelines {
             self.verify_base(base, &bases, [source, target], renames);
         }
         let mut outcomes = Vec::from_iter(base.as_ref().map(merge));
-        let has_conflict = on_conflict != OnConflict::Fail
-            && base.as_ref().is_some_and(|it| sides.clone().merge(it, OnConflict::Fail).is_err());
-        let resolved_rows = base.as_ref().filter(|_| has_conflict).map(|base| {
-            list_resolved_rows(
-                [OnConflict::Source, OnConflict::Target].map(|it| sides.clone().merge(base, it)),
-            )
-        });
         let has_own_change = self.has_own_change([source, target]);
         for state in outcomes.iter_mut().flatten().flatten() {
-            state.has_merge_conflict = Some(has_conflict);
-            state.resolved_rows = resolved_rows.clone().unwrap_or_default();
+            state.has_merge_conflict = Some(!state.resolved_rows.is_empty());
             state.events.extend((!has_own_change).then_some("merge_without_own_change"));
             state.events.extend((base_count > 1).then_some("criss_cross_merge"));
             state.events.extend((base_count > 2).then_some("merge_with_three_bases"));

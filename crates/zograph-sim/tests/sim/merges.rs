@@ -287,3 +287,30 @@ fn tables_that_two_merge_bases_added_under_one_name_are_dropped_separately() {
         assert_eq!(get_error_code(outcome), Some(ErrorCode::InvalidRequest));
     });
 }
+
+/// `third` merges two insertions of an account and then the deletion of one, which drops the link of the other.
+#[test]
+fn a_dropped_link_is_no_resolution_of_its_account() {
+    run_scenario(1, create_options(2), |session| async move {
+        let third = BRANCHES[2];
+        let insertion = create_commit([1, 2].map(|id| Step::InsertAccount { id, label: 1 }));
+        let merge =
+            |source, version| Change::Merge { source, version, on_conflict: OnConflict::Source };
+        for (branch, change) in [
+            (FORK, Change::Fork { source: MAIN, version: 2 }),
+            (MAIN, insertion.clone()),
+            (third, Change::Fork { source: MAIN, version: 3 }),
+            (FORK, insertion),
+            (FORK, create_commit([Step::UpsertLink { from: 1, to: 2, label: 1 }])),
+            (third, merge(FORK, 3)),
+            (MAIN, create_commit([Step::DeleteAccount { id: 2, detach: false }])),
+            (FORK, merge(MAIN, 4)),
+            (third, merge(MAIN, 4)),
+            (MAIN, merge(third, 3)),
+        ] {
+            commit_change(&session, branch, change).await;
+        }
+        assert_eq!(merge_fork(&session, OnConflict::Fail).await, Some(ErrorCode::Conflict));
+        assert_eq!(merge_fork(&session, OnConflict::Source).await, None);
+    });
+}

@@ -534,6 +534,57 @@ async fn a_write_of_another_value_than_the_merged_bases_wins_whether_or_not_its_
     }
 }
 
+/// A known issue: like the previous test, for the name of a column. It conflicts until the commits expire.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the history Retained has a conflict")]
+async fn another_definition_than_that_of_the_merged_bases_wins_whether_or_not_its_history_has_expired()
+ {
+    for history in [History::Expired, History::Retained] {
+        let (cluster, process) = create_branches().await;
+        let (change, undoing) = (SCHEMA_CHANGES[1], "ALTER TABLE Note RENAME length TO size");
+        for (branch, script) in [("draft", change), ("cleanup", change), ("draft", undoing)] {
+            run_script(&process, branch, script).await;
+            process.merge(branch, "left", "fail").await.unwrap();
+        }
+        for source in ["draft", "cleanup"] {
+            process.merge(source, "right", "fail").await.unwrap();
+        }
+        run_script(&process, "left", "ALTER TABLE Note RENAME size TO extent").await;
+        let process = extend_history(&cluster, process, history).await;
+        let code = process.merge("left", "right", "fail").await.err().map(|error| error.code);
+        assert_ne!(code, Some(ErrorCode::Conflict), "the history {history:?} has a conflict");
+        run_script(&process, "right", "MATCH (n:Note) RETURN n.extent").await;
+    }
+}
+
+/// `left` makes the rows of both bases one, and then merges their deletion. That drops the edge of `draft`,
+/// which decides the edge but not its node.
+#[tokio::test(start_paused = true)]
+async fn a_dropped_dangling_edge_is_no_resolution_of_its_node() {
+    let (cluster, process) = Cluster::create(1).await;
+    run_script(&process, "main", &format!("{SETUP}; CREATE REL TABLE Cites(FROM Note TO Note)"))
+        .await;
+    for branch in ["left", "right", "draft", "cleanup"] {
+        process.fork(branch, "main").await;
+    }
+    for (branch, script) in [
+        ("cleanup", "CREATE (:Note {id: 2})"),
+        ("draft", "MATCH (n:Note) CREATE (n)-[:Cites]->(:Note {id: 2})"),
+        ("cleanup", "MATCH (n:Note {id: 2}) DELETE n"),
+    ] {
+        run_script(&process, branch, script).await;
+        process.merge(branch, "left", "source").await.unwrap();
+    }
+    for source in ["draft", "cleanup"] {
+        process.merge(source, "right", "fail").await.unwrap();
+    }
+    let process = extend_history(&cluster, process, History::Retained).await;
+    assert_error(process.merge("right", "left", "fail").await, ErrorCode::Conflict, "Note");
+    process.merge("right", "left", "source").await.unwrap();
+    let tables = process.dump("left", None).await.into_keys().map(|(table, _)| table);
+    assert_eq!(Vec::from_iter(tables.filter(|table| table != "File")), ["Note", "Note"]);
+}
+
 /// Each compaction gives the versions around the next merge of `left` other files.
 #[tokio::test(start_paused = true)]
 async fn a_merge_reads_no_row_in_the_versions_that_follow_its_last_write() {

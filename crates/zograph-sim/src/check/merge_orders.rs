@@ -257,15 +257,15 @@ impl Merged {
             for column in columns.chain((!may_be_absent).then_some(None)) {
                 let project = |tables| project_row(find_row(tables), column);
                 let mut spans = history.spans.iter().map(|(_, span)| span);
-                if column.is_none_or(|id| side_state.schema.columns.contains_key(&id))
-                    && history.had_other_value(
-                        Some((table, key)),
-                        project_row(state.rows.get(&key), column),
-                        project,
-                    )
-                    && !spans.any(|it| {
-                        find_table(&it[0]).is_none() && project(&it[0]) != project(&it[1])
-                    })
+                if column.is_none_or(|id| {
+                    side_state.schema.columns.contains_key(&id)
+                        && side_state.rows.contains_key(&key)
+                }) && history.had_other_value(
+                    Some((table, key)),
+                    project_row(state.rows.get(&key), column),
+                    project,
+                ) && !spans
+                    .any(|it| find_table(&it[0]).is_none() && project(&it[0]) != project(&it[1]))
                 {
                     match find_row(&history.tables).zip(state.rows.get(&key)) {
                         // The side has inserted the row again. Its other values are changes already.

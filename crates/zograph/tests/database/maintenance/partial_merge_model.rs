@@ -230,7 +230,7 @@ impl Model {
                     base.get_value().filter(|value| own_value.is_some_and(|it| it != *value));
                 *base = Row::Ambiguous { value, may_be_absent: true };
             }
-            if is_different(Row::get_value) {
+            if get_row(sides[0]) != Row::Absent && is_different(Row::get_value) {
                 *base = Row::Ambiguous { value: None, may_be_absent: is_optional(*base) };
             }
         }

@@ -451,6 +451,10 @@ impl VerifiedBase {
         let (side_row, mut columns) = (read_row(side, side_table, key).await?, Vec::new());
         let mut changed_indexes = BTreeSet::new();
         for (index, side_index) in list_compared_columns(table, side_table) {
+            // The earlier values of a row that the side lacks do not matter.
+            if index > 0 && side_row[0].is_none() {
+                break;
+            }
             let differs_from_base = |row: &RowValues| {
                 let (own, base) = (row[side_index].as_ref(), base_row[index].as_ref());
                 own != base && (index == 0 || own.and(base).is_some())

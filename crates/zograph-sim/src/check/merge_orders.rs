@@ -30,10 +30,17 @@ fn project_row(row: Option<&Row>, column: Option<ColumnId>) -> Option<i64> {
 }
 
 impl Merged {
-    /// Makes ambiguous the rows and values in which `other`, the result of another order, differs.
+    /// Makes ambiguous the rows, values and indexes in which `other`, the result of another order, differs.
     pub(super) fn unite_orders(mut self, other: Self) -> Self {
         for (table, state) in self.tables.0.clone() {
             let Some(other_state) = find_same_table(&other.tables, table, &state) else { continue };
+            let (schema, other_schema) = (&state.schema, &other_state.schema);
+            for id in schema.columns.keys().filter(|id| other_schema.columns.contains_key(id)) {
+                if schema.indexes.get(id) != other_schema.indexes.get(id) {
+                    let indexes = &mut self.tables.0.entry(table).or_default().schema.indexes;
+                    indexes.insert(*id, AMBIGUOUS_NAME.into());
+                }
+            }
             for key in list_keys(&[Some(&state), Some(other_state)]) {
                 let (row, other_row) = (state.rows.get(&key), other_state.rows.get(&key));
                 let ambiguity = other.get_ambiguity((table, key));

@@ -143,6 +143,14 @@ fn seeds_that_found_a_fault_pass() {
     }
 }
 
+/// The orders of three bases differ in an index, and a merge drops the dangling links of an account.
+#[test]
+fn seeds_that_found_a_fault_of_the_model_pass() {
+    for (seed, topology) in [(1_017_137, Chain), (1_023_263, zograph_sim::Topology::Partial)] {
+        assert_eq!(run_seed(seed, topology).violations, [""; 0], "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_reproduces_its_run_on_another_thread() {
     let run_reports = || Vec::from_iter((0..40).map(|seed| run_seed(seed, Flat)));

@@ -117,8 +117,7 @@ async fn compaction_of_a_fork_frees_the_file_that_a_result_shares_with_a_table()
     cluster.assert_undamaged().await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn later_attempt_of_the_request_that_committed_has_its_rows() {
+async fn assert_later_attempt_has_rows(is_compacted: bool) {
     let (cluster, _) = Cluster::create(1).await;
     let writer = cluster.start_process();
     let main = writer.get_branch("main");
@@ -133,11 +132,26 @@ async fn later_attempt_of_the_request_that_committed_has_its_rows() {
     drop(job);
     writer.commit("main", json!([])).await;
     expire_history(&cluster).await;
+    if is_compacted {
+        writer.compact(json!({})).await;
+    }
 
     let replay = main.write(Write { job: None, ..write.clone() }).await.unwrap();
     assert!(replay.replayed && replay.result != first.result);
     let second = main.write(write).await.unwrap();
-    assert_eq!((second.replayed, second.result), (false, first.result));
+    assert_eq!((second.replayed, second.result), (false, first.result), "the later attempt");
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_attempt_of_the_request_that_committed_has_its_rows() {
+    assert_later_attempt_has_rows(false).await;
+}
+
+/// A known issue: the compaction erases the rows, although the request has not been answered.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later attempt")]
+async fn later_attempt_of_the_request_that_committed_has_its_rows_after_a_compaction() {
+    assert_later_attempt_has_rows(true).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -26,6 +26,9 @@ of that version has format 3.
 **Second fix.** That missed a replacing commit within 10 s of the fork. But no release's collector gives up the pin of a retained commit, or that of a branch's latest
 ancestor in an existing branch or a retained version. If such a pin is missing, the source has been restored, so any later time suffices. Only the fork's own pin counts then.
 
+Two model testers found its cost. The earlier releases read the store's clock in whole seconds, so they often dated a fork before the commit that it forks. A restore to between the two then looks like a replaced
+commit, and the intact fork is `damaged`. A tolerance would bring back the silent overwrite for that long, which is worse, so the refusal stays: `test_fork_that_is_dated_before_its_fork_point_merges_without_its_pin` is expected to fail.
+
 **What remains.** Such a fork, if the replacing commit has no later time, because the store's clock stepped back or `88436a9` dated the fork in the future. A restore
 to just after the commit, which loses only the pin and must merge, leaves the same pins, lineage and order of times. Refusing on the missing pin alone would refuse that fork too.
 Only a comparison of all rows with the fork's first version could tell them apart, while that is retained; it was not built. The 10 s still apply where a collector may have released the pin: to

@@ -140,7 +140,9 @@ async fn restore_pins_on_source(
         }
         let restore = async {
             let state = database.open_state(&name, None).await?;
-            database.check_common_history([&state, &source_state]).await?;
+            // After a restore, `version` can be a commit of an incarnation that the holder has never seen.
+            let ancestor = database.open_state(source, Some(version)).await?;
+            database.check_ancestor(&state, &ancestor).await?;
             let holder = WriteOptions { branch: name, write_id: Some(write_id), ..<_>::default() };
             database.pin_source(source, Some(version), &holder, |_| async {}).await.map(drop)
         };

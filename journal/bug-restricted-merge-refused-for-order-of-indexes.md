@@ -6,7 +6,9 @@
 
 **Cause.** The merged definition lists the indexes in another order, and the check compared the lists.
 
-**Fix.** The check ignores their order.
+**Fix.** A merge keeps the target's order if both sides have the same indexes.
+
+**Failed attempt.** Ignoring the order in the check still refused the merge if the indexed table was not a permitted one, as a model tester found.
 
 The fuzzer's other differences are refusals that the manual states: the source has replaced a table by an equal one, or has added and dropped a column of a forbidden table, or a transaction's schema changes
 undo each other. Its oracle is a diff, which shows none of these.

@@ -1,7 +1,10 @@
 """A token with row rights may make every merge that changes only permitted rows."""
 
+import pytest
 
-async def test_index_that_both_sides_have_created_is_no_schema_change(cluster):
+
+@pytest.mark.parametrize("table", ["File", "Note"])
+async def test_index_that_both_sides_have_created_is_no_schema_change(cluster, table):
     await cluster.start_emulator()
     server = await cluster.start_server("--allow-unauthenticated")
 
@@ -9,15 +12,16 @@ async def test_index_that_both_sides_have_created_is_no_schema_change(cluster):
         return await server.require_success("POST", "/v1/query", query=query, branch=branch)
 
     await run_query("CREATE NODE TABLE File(id INT64 PRIMARY KEY, size INT64, owner INT64)")
+    await run_query("CREATE NODE TABLE Note(id INT64 PRIMARY KEY, size INT64)")
     await server.create_branch("agent")
     for branch, columns in (("main", ["size", "owner"]), ("agent", ["owner", "size"])):
         for column in columns:
             await run_query(f"CREATE INDEX by_{column} ON File({column})", branch)
     await server.require_success("POST", "/v1/merge", branch="agent", source="main")
-    await run_query("UNWIND range(1, 5) AS id CREATE (:File {id: id, size: 7})", "agent")
-    grants = {"write_rows": ["*"], "tables": ["File"]}
+    await run_query(f"UNWIND range(1, 5) AS id CREATE (:{table} {{id: id, size: 7}})", "agent")
+    grants = {"write_rows": ["*"], "tables": [table]}
     token = await server.require_success("POST", "/v1/tokens", name="agent", grants=grants)
     headers = {"Authorization": f"Bearer {token['secret']}"}
     response = await server.send_request("POST", "/v1/merge", headers, source="agent")
     assert response.outcome == "ok", response
-    assert (await run_query("MATCH (f:File {size: 7}) RETURN count(*)"))["rows"] == [[5]]
+    assert (await run_query(f"MATCH (n:{table} {{size: 7}}) RETURN count(*)"))["rows"] == [[5]]

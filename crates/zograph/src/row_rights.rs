@@ -36,8 +36,6 @@ pub struct RowRights {
 /// Returns `table` without the IDs that merges and loads record although its definition is the same.
 fn remove_id_history(table: &TableSchema) -> TableSchema {
     let mut table = table.clone();
-    // A merge can list the same indexes in another order.
-    table.indexes.sort_by_key(|index| index.tree);
     table.identities.clear();
     table.dropped_column_ids.clear();
     table.columns.iter_mut().for_each(|column| column.identities.clear());

@@ -264,7 +264,12 @@ impl SchemaMerger<'_> {
         for indexes in [&mut sides.base, &mut sides.source] {
             indexes.retain(|index| index.state == IndexState::Ready);
         }
-        let trees = sides.as_ref().map(|indexes| indexes.iter().map(|index| index.tree).collect());
+        let mut trees: Sides<Vec<_>> =
+            sides.as_ref().map(|indexes| indexes.iter().map(|index| index.tree).collect());
+        // Another order of the same indexes is no change.
+        if BTreeSet::from_iter(&trees.source) == BTreeSet::from_iter(&trees.target) {
+            trees.source.clone_from(&trees.target);
+        }
         merged.indexes.clear();
         for tree in list_ids(trees) {
             let indexes =

@@ -53,7 +53,10 @@ as those of a release do for 700. Both builds ran at once, each on four cores of
 
 The run with 83% had recovered after 40 s. In that run and in the three at 700/s, writes were refused before the fault too.
 
-**Cost.** A refused write returns after up to 12 s instead of 1 s, also if the overload was one burst and has ended.
+**Repair.** A model tester stopped the store for 2 s, which refuses every write too. Writes then took 11 s on idle servers. The delay is now at most 1 s more than the refusals have lasted, plus 1 s for each 100 refusals a second
+(`a_short_stall_delays_few_writes_no_longer_than_it_has_lasted`). Without the second term, the test below had 57,472 refusals, above its limit of 50,000.
+
+**Cost.** In a lasting overload, a refused write returns after up to 12 s instead of 1 s.
 
 **Open.** A backlog shrinks only by the spare capacity, and a cold successor has less than its predecessor. With nearly full cores, refusals therefore continue for over 15 s.
 

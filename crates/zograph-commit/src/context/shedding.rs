@@ -27,9 +27,12 @@ const MIN_KEPT_REFUSAL_COUNT: f64 = 0.1;
 /// Keeps a few refusals of a sender with few reads from raising `Retry-After`.
 const ASSUMED_ANSWER_COUNT: f64 = 5.0;
 const MAX_MEAN_RETRY_AFTER_S: f64 = 8.0;
+/// This many refusals a second take over 1% of a core.
+const REFUSAL_COUNT_PER_DELAY_SECOND: f64 = 100.0;
 
 /// The recent reads of one client.
 struct Counts {
+    first_refused_at: Instant,
     updated_at: Instant,
     answer_count: f64,
     /// By replicas.
@@ -95,8 +98,23 @@ impl LoadShedder {
         }
         self.0.retain(|_, counts| counts.apply_decay());
         let updated_at = Instant::now();
-        let counts = Counts { updated_at, answer_count: 0.0, refusal_count: 1.0, shed_count: 0.0 };
+        let counts = Counts {
+            first_refused_at: updated_at,
+            updated_at,
+            answer_count: 0.0,
+            refusal_count: 1.0,
+            shed_count: 0.0,
+        };
         self.0.insert(client, counts);
+    }
+
+    /// Returns the `Retry-After` of a refused write of `client`. A short stall refuses every write too, so
+    /// the delay rises only as far as the refusals have lasted, or are frequent enough to cost CPU time.
+    pub(crate) fn compute_write_delay_s(&mut self, client: ClientId, runtime: &Runtime) -> u32 {
+        let Some(counts) = self.find_counts(client) else { return 1 };
+        let duration_s = counts.first_refused_at.elapsed().as_secs_f64();
+        let max_delay_s = 1.0 + duration_s + counts.refusal_count / REFUSAL_COUNT_PER_DELAY_SECOND;
+        self.compute_retry_after_s(client, runtime).min(max_delay_s as u32)
     }
 
     /// Returns the `Retry-After` of a refused read of `client`. It is the square of the reads for each
@@ -135,6 +153,19 @@ mod tests {
             retry_after_s = retry_after_s.max(shedder.compute_retry_after_s(CLIENT, runtime));
         }
         [forwarded_count, answer_count, retry_after_s]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_short_stall_delays_few_writes_no_longer_than_it_has_lasted() {
+        let (mut shedder, runtime) = (LoadShedder::default(), Runtime::seeded(1));
+        let mut delays_s = Vec::new();
+        for _ in 0..300 {
+            shedder.record_refusal(CLIENT);
+            delays_s.push(shedder.compute_write_delay_s(CLIENT, &runtime));
+            tokio::time::advance(Duration::from_millis(40)).await;
+        }
+        let [first, second, last] = [0..15, 0..40, 250..300].map(|it| delays_s[it].iter().max());
+        assert!(first == Some(&1) && second == Some(&2) && last > Some(&8), "{delays_s:?}");
     }
 
     #[tokio::test(start_paused = true)]

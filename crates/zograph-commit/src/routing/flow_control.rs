@@ -243,7 +243,7 @@ impl Router {
         let delay_s = {
             let refusals = &mut self.flow.0.lock().refusals;
             refusals.record_refusal(ALL_CLIENTS);
-            refusals.compute_retry_after_s(ALL_CLIENTS, self.scope.runtime())
+            refusals.compute_write_delay_s(ALL_CLIENTS, self.scope.runtime())
         };
         error.with_details(serde_json::json!({"retry_after_s": delay_s}))
     }

@@ -4,7 +4,7 @@
 //! threads wait for a processor.
 //!
 //! A read keeps its permit while it waits for the store or for other queries, so one [`ReadGroup`] can hold
-//! all permits for seconds. The other groups may then exceed the bound.
+//! all permits for seconds. Other groups of lookups may then exceed the bound.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -59,8 +59,10 @@ pub enum ReadClass {
 
 /// Counts the permits of reads that wait for the same things: those of one branch and [`ReadClass`], with
 /// the lookups apart from the others.
-#[derive(Default)]
-pub(crate) struct ReadGroup(PermitCounter);
+pub(crate) struct ReadGroup {
+    permits: PermitCounter,
+    is_lookup: bool,
+}
 
 #[derive(Default)]
 struct PermitCounter(Arc<AtomicUsize>);
@@ -106,6 +108,12 @@ struct Contention {
     delayed_count: u32,
 }
 
+impl ReadGroup {
+    pub(crate) fn new(is_lookup: bool) -> Self {
+        Self { permits: PermitCounter::default(), is_lookup }
+    }
+}
+
 impl PermitCounter {
     fn get_count(&self) -> usize {
         self.0.load(Relaxed)
@@ -128,17 +136,20 @@ impl ClassQueue {
         Self { queue, total: PermitCounter::default(), excess: PermitCounter::default() }
     }
 
-    /// A read passes a full queue while the excess permits, with those of its `group` counted twice, are fewer
+    /// A lookup passes a full queue while the excess permits, with those of its `group` counted twice, are fewer
     /// than the permits that other groups hold in the queue. So a group that has filled the queue gets none,
-    /// each further one gets half of the remainder, and the total stays within twice the capacity.
+    /// each further one gets half of the remainder, and the total stays within twice the capacity. Further
+    /// queries would overflow their own queue, which refuses them only after they have run for a while.
     async fn acquire_permit(
         &self,
-        ReadGroup(group): &ReadGroup,
+        ReadGroup { permits: group, is_lookup }: &ReadGroup,
         work: &WorkContext,
     ) -> Result<ReadPermit, Refusal> {
         let (_queue_permit, _excess_count) = match self.queue.try_acquire(work, 1) {
             Some(permit) => (Some(permit), None),
-            None if group.get_count() + self.excess.get_count() * 2 < self.total.get_count() => {
+            None if *is_lookup
+                && group.get_count() + self.excess.get_count() * 2 < self.total.get_count() =>
+            {
                 (None, Some(self.excess.increment_count()))
             }
             None => (Some(self.queue.acquire(work, 1).await?), None),
@@ -306,9 +317,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn the_queries_of_many_branches_get_no_excess_permits() {
+        let (queues, work) = (create_queues(1), Priority::Read.into());
+        let groups = [false; 2].map(ReadGroup::new);
+        let permits = groups.each_ref().map(|group| {
+            let acquire_permit = || queues.acquire_permit(ReadClass::Normal, group, &work);
+            Vec::from_iter(std::iter::from_fn(|| acquire_permit().now_or_never()?.ok()))
+        });
+        assert_eq!(permits.each_ref().map(Vec::len), [192, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn each_further_group_gets_half_of_the_remaining_excess_permits() {
         let (queues, work) = (create_queues(1), Priority::Read.into());
-        let groups: [ReadGroup; 12] = Default::default();
+        let groups = [true; 12].map(ReadGroup::new);
         for _ in 0..2 {
             let permits = groups.each_ref().map(|group| {
                 let acquire_permit = || queues.acquire_permit(ReadClass::Normal, group, &work);

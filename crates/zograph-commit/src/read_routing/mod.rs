@@ -83,7 +83,7 @@ impl ReadRouter {
             load: Mutex::default(),
             sender: Mutex::default(),
             pacer: Pacer::new(),
-            read_groups: Default::default(),
+            read_groups: [[false, true]; 3].map(|kinds| kinds.map(ReadGroup::new)),
             successor_versions: Mutex::default(),
         })
     }

@@ -75,17 +75,17 @@ fn the_reads_of_the_own_clients_of_a_server_are_throttled_if_its_queue_is_full()
 }
 
 #[test]
-fn queries_that_hold_all_permits_do_not_delay_lookups_or_other_branches() {
+fn queries_that_hold_all_permits_do_not_delay_the_lookups_of_any_branch() {
     run_on_single_server(|database| async move {
         database.create_branch(from_value(json!({"branch": "fork"})).unwrap()).await.unwrap();
         let branch = database.node().get_branch(MAIN_BRANCH).unwrap();
         let admit_read = || branch.admit_own_read(ReadRoute::default());
         let _permits = Vec::from_iter(std::iter::from_fn(|| admit_read().now_or_never()?.unwrap()));
         let get = json!({"requests": [{"op": "get", "table": "Item", "key": {"id": 1}}]});
-        let query = json!({"branch": "fork", "query": "MATCH (item:Item) RETURN item.id"});
+        let fork_get = json!({"branch": "fork", "requests": get["requests"]});
         let reads = futures::future::try_join(
             database.read_json(from_value(get).unwrap()),
-            database.encode_query_stream(from_value(query).unwrap()),
+            database.read_json(from_value(fork_get).unwrap()),
         );
         assert_eq!(timeout(Duration::from_secs(1), reads.map_ok(drop)).await, Ok(Ok(())));
     });

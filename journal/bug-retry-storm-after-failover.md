@@ -43,7 +43,7 @@ filled the cores, and the committer's thread waited for one during 90% of the ti
 It counts all clients of the branch together, since each of 400 tokens has few refusals. Light clients and large writes still get 1 s.
 
 **Measurements.** The share of the probes that commit from 15 s after the fault; the script requires 90%. These are all runs of the development profile, whose servers need 1.2 cores for 400 commits/s,
-as those of a release do for 700. Both builds ran at once, each on four cores of a machine with a load average of 40 to 110. The fix was not measured in a release build.
+as those of a release do for 700. Both builds ran at once, each on four cores of a machine with a load average of 40 to 110.
 
 | Commits a second | Cores before the fault | Before, % | With the fix, % |
 |---|---|---|---|
@@ -52,6 +52,7 @@ as those of a release do for 700. Both builds ran at once, each on four cores of
 | 700 | 1.5 to 2.0 | 2, 3, 5 | 47, 49, 35 |
 
 The run with 83% had recovered after 40 s. In that run and in the three at 700/s, writes were refused before the fault too.
+A release build of ff89babd, on eight cores of a machine with a load average of about 50, had 82, 96, 84 and 36% at 700/s. So the script passed once in four runs.
 
 **Repair.** A model tester stopped the store for 2 s, which refuses every write too. Writes then took 11 s on idle servers. The delay is now at most 1 s more than the refusals have lasted, plus 1 s for each 100 refusals a second
 (`a_short_stall_delays_few_writes_no_longer_than_it_has_lasted`). Without the second term, the test below had 57,472 refusals, above its limit of 50,000.

@@ -14,3 +14,6 @@ The fuzzer's other differences are refusals that the manual states: the source h
 undo each other. Its oracle is a diff, which shows none of these.
 
 **Test.** `test_index_that_both_sides_have_created_is_no_schema_change`.
+
+**Open.** A model tester found the same refusal for the order of columns. That order is visible, so keeping the target's would change the results of other merges; it was not tried.
+`test_columns_that_both_sides_have_added_are_no_schema_change` is expected to fail.

@@ -10,6 +10,9 @@ It is not in the repository. Several of its differences had not been traced, and
 Each history was replayed without its collections. For each row in which a diff differed, a dry run of the merge of those two branches had to refuse that very row or a definition of its table as
 unavailable. The history then continued past refusals, which is how it found the one wrong result.
 
+A model tester's load under faults met another form of the known issue of expired commits, and replayed it without faults. After a column had been dropped, a criss-cross merge was `version_expired` for a table that
+only `main` had written. `d45d1a47` merges that history. No fix was tried.
+
 ## Verdicts
 
 | Seed | Difference | Verdict |

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support import check_behavior
+from support import TRANSIENT_OUTCOMES, check_behavior
 
 
 @pytest.mark.parametrize(("source", "target"), [("left", "right"), ("right", "left")])
@@ -50,7 +50,10 @@ async def test_writers_of_other_rows_do_not_delay_merges_with_two_bases(cluster)
 
     async def merge_branch(source, target="main"):
         fields = {"source": source, "branch": target, "write_id": f"merge-{source}"}
-        await server.require_success("POST", "/v1/merge", **fields)
+        # A merge that has waited for 20 s answers `write_in_progress`, and continues.
+        while (response := await server.send_request("POST", "/v1/merge", **fields)).status != 200:
+            assert response.outcome in (*TRANSIENT_OUTCOMES, "write_in_progress"), response
+            await asyncio.sleep(0.2)
 
     query = "CREATE NODE TABLE Note(id INT64 PRIMARY KEY, size INT64)"
     await server.require_success("POST", "/v1/query", query=query)

@@ -25,7 +25,8 @@ async def start_delaying_proxy(cluster, delay_request):
     return await cluster.start_proxy(handle_request)
 
 
-async def test_reads_that_wait_for_one_fork_do_not_throttle_those_of_main(cluster):
+@pytest.mark.parametrize("kind", ["lookup", pytest.param("query", marks=pytest.mark.known_issue)])
+async def test_reads_that_wait_for_one_fork_do_not_throttle_those_of_main(cluster, kind):
     is_stalled = False
 
     async def delay_request(request):
@@ -40,7 +41,13 @@ async def test_reads_that_wait_for_one_fork_do_not_throttle_those_of_main(cluste
     fork_reads = asyncio.create_task(
         run_open_loop(100, 30, lambda: send_point_read([server], 1, branch="fork"))
     )
-    responses = await run_open_loop(10, 10, lambda: send_point_read([server], 1))
+
+    def send_read():
+        if kind == "lookup":
+            return send_point_read([server], 1)
+        return server.send_request("POST", "/v1/query", query="MATCH (n:Item {id: 0}) RETURN n")
+
+    responses = await run_open_loop(10, 10, send_read)
     fork_reads.cancel()
     failure_count = sum(response.outcome != "ok" for response in responses)
     check_behavior(failure_count == 0, f"{failure_count} of {len(responses)} reads failed")

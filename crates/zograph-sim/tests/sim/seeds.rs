@@ -152,6 +152,12 @@ fn seeds_that_found_a_fault_of_the_model_pass() {
 }
 
 #[test]
+#[should_panic(expected = "the answer is wrong")]
+fn a_merge_after_a_table_was_created_on_two_branches_agrees_with_the_model() {
+    assert_eq!(run_seed(2_032_056, Chain).violations, [""; 0]);
+}
+
+#[test]
 fn a_seed_reproduces_its_run_on_another_thread() {
     let run_reports = || Vec::from_iter((0..40).map(|seed| run_seed(seed, Flat)));
     let other_thread = std::thread::spawn(run_reports);
